@@ -420,3 +420,10 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2159 [A patch stayed evicted after it was sent again](2159-a-patch-stayed-evicted-after-it-was-sent-again.md)
 - 2160 [A removal took effect unchecked while half were down](2160-a-removal-took-effect-unchecked-while-half-were-down.md)
 - 2161 [What small and mixed clusters still cannot keep](2161-what-small-and-mixed-clusters-still-cannot-keep.md)
+- 2250 [A fault cost a whole refinement, or a whole ordering](2250-a-fault-cost-a-whole-refinement.md)
+- 2251 [Early work outran its saves, and merging had none](2251-early-work-outran-its-saves.md)
+- 2252 [A deadly job stopped half of a small cluster](2252-a-deadly-job-stopped-half-of-a-small-cluster.md)
+- 2253 [The verdict's wide passes were not counted, and the rounds' bound was not tested](2253-two-uses-of-memory-had-no-check.md)
+- 2254 [An x without room held its matrix, and compressing counted as a stall](2254-an-x-without-room-held-its-matrix.md)
+- 2255 [A session kept a view of its plan](2255-a-session-kept-a-view-of-its-plan.md)
+- 2256 [Three tests of jobs had been weakened](2256-three-tests-of-jobs-had-been-weakened.md)

@@ -19,6 +19,7 @@
 #include "core/memory_shortage.hpp"
 #include "core/runtime/event_loop.hpp"
 #include "core/runtime/log.hpp"
+#include "core/runtime/restart.hpp"
 #include "core/runtime/watchdog.hpp"
 #include "diagnostics/examiner.hpp"
 #include "job/worker/session/held_factors.hpp"
@@ -224,6 +225,7 @@ void keep_worker(std::unique_ptr<RealWorker>& worker, EventLoop& loop, const Nod
 void run_worker(const NodeConfig& config) {
   const int stop = stop_descriptor();
   job::process_outgrows = outgrows;
+  allow_restarts();
   const scheduler::Speed speed = set_up_kernels(config.settings);
   EventLoop loop(config.settings.threads, Seconds(config.settings.hang_timeout_s));
   feed_watchdog(loop);

@@ -189,6 +189,7 @@ Reservation Reservations::offer(const QueuePlace& place, pb::Method method) cons
   Index running_jobs = 0;
   const Reservation* on_its_matrix = nullptr;
   for (const Reservation& other : running_) {
+    if (other.place->running && other.place->outline.progress().result_lacks_room()) continue;
     running_jobs += jobs_with(other);
     if (other.place->outline.matrix().bucket() == job.matrix().bucket()) on_its_matrix = &other;
   }

@@ -43,6 +43,11 @@ Reservations::Reservations(std::span<const QueuePlace> queue, std::vector<Member
   for (Index i = 0; i < std::ssize(queue) && (queue[i].running || i < kMostCounted); ++i) {
     const QueuePlace& place = queue[i];
     if (!place.has_turn() && method_of(place) == pb::DENSE) continue;
+    if (place.running && place.outline.progress().result_lacks_room()) {  // it has left its workers
+      running_.push_back(reserve_running(place));
+      running_.back().memory = 0, running_.back().joins = true;
+      continue;
+    }
     if (place.running && jobs_on_[place.outline.matrix().bucket()]++ > 0) continue;
     const Reservation reservation = place.running ? reserve_running(place) : on_all_workers(place);
     const bool is_extra =

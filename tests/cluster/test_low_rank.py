@@ -10,10 +10,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from common import BAD_INPUT, Example, NewCluster
+from common import BAD_INPUT, Example, NewCluster, wait_until_it_serves
+from preloading import BUILT
 from scipy.linalg import block_diag, hadamard
 
-from farsolve_lab import Cluster, Json, System, holds
+from farsolve_lab import Cluster, Json, System, holds, wait_until
 from farsolve_lab.gallery import Reference, Trial, catalogue
 from farsolve_lab.system import EPSILON, Array
 
@@ -301,8 +302,14 @@ def test_the_report_the_story_and_the_metrics_name_the_method(new_cluster: NewCl
 
 @pytest.mark.wan
 def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(
-        new_cluster: NewCluster, example: Example) -> None:
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
     cluster, system = new_cluster(settings={"twins": 0}), example("dam", SMALL)
+    # The disks turn slow after the ordering.
+    cluster.restart(*cluster.workers(), environment={
+        "LD_PRELOAD": BUILT / "hanging_calls.so", "HANG_IN": "slow data", "HANG_WHILE": scratch / "slow"})
+    wait_until(lambda: all(node["state"] == "live" for node in cluster.ask("cluster")["nodes"]), "all nodes")
+    for worker in cluster.workers():
+        wait_until_it_serves(cluster, worker)
     cluster.shape(rtt_ms=250)
     # The job waits at each of these points until a watcher has been told of it.
     stops: list[tuple[int | str, str]] = [
@@ -321,13 +328,15 @@ def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(
             nonlocal asked_at
             looks.append((asked_at, time.monotonic(), job))
             asked_at = time.monotonic()
+            if job["phase"] == "factoring" or job["activity"].startswith("compressing"):
+                (scratch / "slow").touch()
             with moving_on:
                 if stops and re.match(stops[0][1], f"{job['phase']}: {job['activity']}"):
                     del stops[0]
                     holds.hold("dam", stops[0][0]) if stops else holds.release("dam")
             return bool(job["state"] == "solved")
 
-        return cluster.watch("dam", has_ended, timeout_s=600)
+        return cluster.watch("dam", has_ended)
 
     # One status takes as long as a whole phase, so eight watchers take turns.
     with ThreadPoolExecutor(8) as threads:

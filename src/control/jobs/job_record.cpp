@@ -109,6 +109,7 @@ pb::Job outline_of(const pb::Job& job) {
   *outline.mutable_low_rank_allocation()->mutable_team() = job.low_rank_allocation().team();
   *outline.mutable_progress() = job.progress();
   outline.mutable_progress()->clear_saved_batches();
+  outline.mutable_progress()->clear_saved_replies();
   return outline;
 }
 

@@ -81,7 +81,7 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
     if (!record.has_job() || has_ended(job.state())) return Retention::drop;
     return is_of_dropped_upload(bucket, job) ? Retention::cache : Retention::keep;
   }
-  const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch";
+  const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch" || bucket.kind == "replies";
   if (saves_work && job.state() == pb::RUNNING && job.progress().result_lacks_room()) return Retention::cache;
   if (record.has_job() && !has_ended(job.state())) return Retention::keep;
   if (bucket.kind == "rhs" && awaits_acknowledgement(job) && !is_abandoned(job, settings))

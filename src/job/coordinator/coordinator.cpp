@@ -7,6 +7,7 @@
 #include "core/api/accuracy.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
+#include "core/runtime/restart.hpp"
 #include "job/coordinator/dense/dense_run.hpp"
 #include "job/coordinator/earlier_factors.hpp"
 #include "job/coordinator/epoch/model_referee.hpp"
@@ -45,6 +46,8 @@ class Coordinator {
 
   void run(std::optional<pb::Job> appointed) {
     carried_.confirm_entries = std::bind_front(&ModelReferee::confirm, &referee_);
+    carried_.reply_cache.witness = {std::bind_front(&ModelReferee::testify, &referee_),
+                                    std::bind_front(&ModelReferee::hear_testimony, &referee_)};
     for (Index failures = 0;;) {
       JobJournal job_journal(services_, appointed ? *std::exchange(appointed, std::nullopt) : begin_epoch());
       if (!std::exchange(begun_, true)) take_over(job_journal.job());
@@ -98,6 +101,8 @@ class Coordinator {
   }
 
   void take_over(const pb::Job& job) {
+    // It may be what stopped the last, and must not take one worker after another.
+    if (job.recent_coordinators_size() > 1) lifeline_ = restart_after_crash();
     carried_.job_started = now();
     may_go_alone_ = job.attempts().empty() && control::is_small(job) && !job.matrix().has_computed() &&
                     !job.matrix().has_patched() && job.affinity().factored_by() == pb::DENSE;
@@ -195,10 +200,13 @@ class Coordinator {
         job_journal.attempt().panel_width(),
         job_journal.attempt().reused_factors() ? ", and an earlier job's factors" : "");
     const EpochRun::Ending ending = run->run();
-    // The next batch need not wait until this x is stored.
-    if (std::holds_alternative<Solution>(ending) && control::may_share_passes(job))
-      run.reset(), turn_.reset();
-    std::visit([&](const auto& how) { conclude(job_journal, how); }, ending);
+    if (const auto* const paces = std::get_if<Paces>(&ending)) return conclude(job_journal, *paces);
+    if (const auto* const failure = std::get_if<AttemptFailure>(&ending))
+      return conclude(job_journal, *failure);
+    const auto end_turn = [&] { run.reset(), turn_.reset(); };
+    // The next batch need not wait until this x is stored. Nor must any job, while this x waits for room.
+    if (control::may_share_passes(job)) end_turn();
+    publish(job_journal, *carried_.rhs, end_turn);
   }
 
   // Returns whether the job goes on.
@@ -387,12 +395,11 @@ class Coordinator {
     JobLog{job_id_, job.epoch()}.warn("Paused. {}", job.reason());
   }
 
-  void conclude(JobJournal& job_journal, Solution) { publish(job_journal, *carried_.rhs); }
-
   // x is in the store, at two sites, before the one write that makes it the job's result.
-  void publish(JobJournal& job_journal, RightHandSides& solved) {
+  void publish(
+      JobJournal& job_journal, RightHandSides& solved, const std::function<void()>& before_waiting = [] {}) {
     wait_while_held(job_id_, "storing", services_.directory.self().name);
-    store_result(services_, job_journal, solved);
+    store_result(services_, job_journal, solved, before_waiting);
     wait_while_held(job_id_, "publishing", services_.directory.self().name);
     job_journal.attempt().set_outcome("solved");
     job_journal.job().mutable_progress()->set_fraction(1);
@@ -406,6 +413,7 @@ class Coordinator {
     job.mutable_progress()->clear_phase();
     job.mutable_progress()->clear_estimated_remaining_s();
     job.mutable_progress()->clear_saved_batches();
+    job.mutable_progress()->clear_saved_replies();
     job.mutable_timing()->set_solve_s(elapsed_s());
     job.mutable_timing()->set_ended_at_s(services_.runtime.cluster_time_s());
     job_journal.save();
@@ -427,6 +435,7 @@ class Coordinator {
   std::vector<std::string> last_group_;
   Index epochs_without_room_ = 0;  // in a row
   std::shared_ptr<MatrixTurns::Ticket> turn_;
+  std::shared_ptr<void> lifeline_;
   bool may_go_alone_ = false;  // from its start until the first fault
   bool begun_ = false;
 };

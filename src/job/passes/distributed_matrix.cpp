@@ -229,11 +229,30 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
   return sums;
 }
 
+Buffer DistributedMatrix::survey(std::string_view call, const Buffer& argument,
+                                 const std::function<Buffer()>& ask) {
+  return recall_ ? recall_(call, argument, ask) : ask();
+}
+
+Buffer DistributedMatrix::read_all_parts(wire::ReadParts::Task task, const Buffer& shared,
+                                         Bytes result_row_size) {
+  return survey(wire::ReadParts::Task_Name(task), shared, [&] {
+    const Buffer all = Buffer::allocate(shape_.n * result_row_size);
+    read_parts(task, shared, result_row_size, [&](Index part, const Buffer& result) {
+      std::copy_n(result.data(), result.size(), all.data() + shape_.first_row(part) * result_row_size);
+    });
+    return all;
+  });
+}
+
 numeric::Equilibrations DistributedMatrix::equilibrate() {
-  numeric::Equilibrations both(0);
-  sum_over_rows(
-      [&](const Deal& deal) { both = sum_scales(peers_, stream_.epoch, ++passes_, shape_.n, deal); });
-  return both;
+  const Buffer encoded = survey("equilibrate", {}, [&] {
+    numeric::Equilibrations both(0);
+    sum_over_rows(
+        [&](const Deal& deal) { both = sum_scales(peers_, stream_.epoch, ++passes_, shape_.n, deal); });
+    return both.encode(0, shape_.n);
+  });
+  return numeric::Equilibrations::decode(shape_.n, encoded);
 }
 
 numeric::TransposedScaling DistributedMatrix::equilibrate_transpose() {
@@ -279,23 +298,24 @@ void DistributedMatrix::share_scaling(const numeric::Scaling& scaling) {
 }
 
 numeric::ColumnSizes DistributedMatrix::measure_columns(const numeric::Scaling& of_rows) {
-  numeric::ColumnSizes columns(shape_.n);
-  sum_over_rows([&](const Deal& deal) {
-    const With<wire::InputRead> done =
-        pass(request_for(wire::InputPass::MEASURE_COLUMNS, deal), encode(of_rows));
-    check_all_read(done.message);
-    columns = numeric::ColumnSizes::decode(shape_.n, done.payload);
+  const Buffer shared = encode(of_rows);
+  const Buffer encoded = survey("measure columns", shared, [&] {
+    Buffer columns;
+    sum_over_rows([&](const Deal& deal) {
+      const With<wire::InputRead> done = pass(request_for(wire::InputPass::MEASURE_COLUMNS, deal), shared);
+      check_all_read(done.message);
+      columns = done.payload;
+    });
+    return columns;
   });
-  return columns;
+  return numeric::ColumnSizes::decode(shape_.n, encoded);
 }
 
 std::vector<numeric::RowSize> DistributedMatrix::measure_rows(const numeric::Scaling& of_columns) {
-  std::vector<numeric::RowSize> rows(shape_.n);
-  read_parts(wire::ReadParts::MEASURE_ROWS, encode(of_columns), sizeof(numeric::RowSize),
-             [&](Index part, const Buffer& sizes) {
-               std::ranges::copy(sizes.as<const numeric::RowSize>(), &rows[shape_.first_row(part)]);
-             });
-  return rows;
+  const Buffer all =
+      read_all_parts(wire::ReadParts::MEASURE_ROWS, encode(of_columns), sizeof(numeric::RowSize));
+  const auto rows = all.as<const numeric::RowSize>();
+  return {rows.begin(), rows.end()};
 }
 
 template <numeric::Entry E>

@@ -8,6 +8,10 @@
 
 namespace farsolve::job {
 
+// Makes a call by `ask`, unless its reply is known.
+using Recall =
+    std::function<Buffer(std::string_view call, const Buffer& argument, const std::function<Buffer()>& ask)>;
+
 // The stored matrix, which lies spread over a worker group, as the coordinator or a helper uses it. Calls
 // throw Failure.
 class DistributedMatrix {
@@ -37,6 +41,10 @@ class DistributedMatrix {
   // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.
   void read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
                   const std::function<void(Index part, const Buffer& result)>& take);
+  // The same, with the results end to end.
+  Buffer read_all_parts(wire::ReadParts::Task task, const Buffer& shared, Bytes result_row_size);
+  // That, and the passes that find scales, then go through `recall`, unless it is empty.
+  void survey_through(Recall recall) { recall_ = std::move(recall); }
   // Ends the sharing of whatever was shared before.
   BroadcastTree share(Buffer bytes, const std::vector<WorkerId>& workers, Bytes expanded_size = 0);
 
@@ -62,6 +70,7 @@ class DistributedMatrix {
   wire::InputPass request_for(wire::InputPass::Task task, const Deal& deal) const;
   numeric::ColumnSizes measure_columns(const numeric::Scaling& of_rows);
   std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
+  Buffer survey(std::string_view call, const Buffer& argument, const std::function<Buffer()>& ask);
   std::vector<WorkerId> main_readers() const;
   void share_out(const std::map<Index, WorkerId>& taken_over);
   void sum_over_rows(const std::function<void(const Deal&)>& run);
@@ -74,6 +83,7 @@ class DistributedMatrix {
   Semaphore reading_{1};  // a worker keeps only what was shared last
   Index passes_ = 0;
   std::function<wire::Company()> convene_;
+  Recall recall_;
 };
 
 }  // namespace farsolve::job

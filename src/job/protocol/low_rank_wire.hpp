@@ -8,6 +8,9 @@
 // The low-rank method on a cluster. run.cpp is its coordinator's side, and session.cpp a worker's.
 namespace farsolve::job::low_rank {
 
+// As a poll's `factor_below`, it holds back compressing and the skeleton rounds too.
+inline constexpr Index kHoldEarlyWork = -1;
+
 using namespace numeric::low_rank;
 using namespace lu::low_rank;
 using lu::Holders;

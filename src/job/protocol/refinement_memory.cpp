@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/api/dtype.hpp"
-#include "numeric/refinement/remote_system.hpp"
+#include "core/probe.hpp"
 #include "scheduler/borrowing.hpp"
 
 namespace farsolve::job {
@@ -23,6 +23,11 @@ constexpr Bytes kMostBatchBytes = 32 * kMiB;
 constexpr Index kMostInBatch = 16'384;
 // A batch below this part of the capacity does not wait for others, which may take minutes.
 constexpr Index kCapacityPerSmallBatch = 32;
+
+// Of a pass beyond its batch: x, its copies, both sums, and what the verdict makes of A's rows and columns.
+constexpr Index kVectorsOfWidePass = 8, kMemoryPerWidePasses = 16;
+// The probes of any batch take fewer.
+constexpr Index kColumnsBesideBatch = 8;
 
 // The least that refinement keeps for each right-hand side. Each is two vectors.
 Index past_directions(const pb::Attempt& attempt) {
@@ -52,7 +57,8 @@ RefinementMemory::RefinementMemory(Bytes memory, std::function<Bytes()> factor_b
       capacity_(std::max<Bytes>(1, memory / kMemoryPerCapacity)),
       factor_bytes_(std::move(factor_bytes)),
       turns_(capacity_),
-      corrections_(std::max<Bytes>(1, memory / scheduler::kMemoryPerCorrections)) {}
+      corrections_(std::max<Bytes>(1, memory / scheduler::kMemoryPerCorrections)),
+      wide_passes_(std::max<Bytes>(1, memory / kMemoryPerWidePasses)) {}
 
 Bytes RefinementMemory::free() const { return std::min(capacity_, memory_ - factor_bytes_() - kOtherMemory); }
 
@@ -80,5 +86,27 @@ RefinementMemory::Grant RefinementMemory::acquire(const pb::Job& job, const pb::
   if (share * kCapacityPerSmallBatch > 1) grant.permit = turns_.acquire(Bytes(share * double(capacity_)));
   return grant;
 }
+
+template <numeric::Entry E>
+void RefinementMemory::keep_within(const Grant& grant, Index columns_per_rhs,
+                                   numeric::RemoteSystem<E>& system) {
+  system.direction_bytes = grant.direction_bytes;
+  const auto await_room =
+      [this, granted = grant.rhs_count * columns_per_rhs + kColumnsBesideBatch,
+       room = std::make_shared<std::optional<Semaphore::Permit>>()](numeric::View<const E> x) {
+        if (x.cols <= granted || *room) return;
+        probe("solve.made_a_wide_pass");
+        room->emplace();  // a call beside this one must not wait for it to end
+        *room = wide_passes_.acquire(kVectorsOfWidePass * x.rows * x.cols * Bytes(sizeof(E)));
+      };
+  system.multiply = [=, multiply = system.multiply](numeric::View<const E> x, numeric::Summation summation) {
+    return await_room(x), multiply(x, summation);
+  };
+  if (const auto multiply = system.multiply_adjoint)
+    system.multiply_adjoint = [=](numeric::View<const E> y) { return await_room(y), multiply(y); };
+}
+
+template void RefinementMemory::keep_within(const Grant&, Index, numeric::RemoteSystem<double>&);
+template void RefinementMemory::keep_within(const Grant&, Index, numeric::RemoteSystem<numeric::Complex>&);
 
 }  // namespace farsolve::job

@@ -4,6 +4,7 @@
 
 #include "core/runtime/fiber.hpp"
 #include "farsolve/job.pb.h"
+#include "numeric/refinement/remote_system.hpp"
 
 // What refinement takes of a coordinator's memory, however many right-hand sides and jobs it has.
 namespace farsolve::job {
@@ -30,6 +31,10 @@ class RefinementMemory {
   Index most_rhs(const pb::Job& job, const pb::Attempt& attempt) const;
   // Waits for room for one right-hand side or more, up to `wanted`. With a certificate, none needs a probe.
   Grant acquire(const pb::Job& job, const pb::Attempt& attempt, Index wanted, bool is_certified = false);
+  // Has one batch's system keep to its grant. The verdict may make passes far wider than the batch. Those
+  // wait for room of their own, which is given back with the last copy of the system.
+  template <numeric::Entry E>
+  void keep_within(const Grant& grant, Index columns_per_rhs, numeric::RemoteSystem<E>& system);
   // Waits for room to correct borrowed factors. That is apart from the batches', and comes first.
   Semaphore::Permit acquire_for_correction(Bytes size) { return corrections_.acquire(size); }
 
@@ -38,7 +43,7 @@ class RefinementMemory {
 
   const Bytes memory_, capacity_;
   const std::function<Bytes()> factor_bytes_;
-  Semaphore turns_, corrections_;
+  Semaphore turns_, corrections_, wide_passes_;
 };
 
 }  // namespace farsolve::job

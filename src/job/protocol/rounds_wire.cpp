@@ -17,6 +17,15 @@ Seconds silence_before_running_again(const wire::StartRounds& start) {
                     kLongestSilence);
 }
 
+pb::Blob save_at_any(Peers& peers, std::span<const WorkerId> savers, const wire::SaveGroup& request) {
+  pb::Blob blob;
+  const auto ask = [&](WorkerId saver) {
+    return blob = peers.call<pb::Blob>(saver, request)->message, Buffer();
+  };
+  peers.ask_any(savers, {kUntilDone}, ask).value();
+  return blob;
+}
+
 }  // namespace
 
 numeric::low_rank::skeleton::Options skeleton_options(const pb::Attempt& attempt) {
@@ -57,12 +66,30 @@ pb::Blob save_group(Peers& peers, Epoch epoch, std::span<const WorkerId> savers,
   request.set_epoch(epoch);
   request.set_group(number);
   request.set_whole_outcome(whole_outcome);
-  pb::Blob blob;
-  const auto ask = [&](WorkerId saver) {
-    return blob = peers.call<pb::Blob>(saver, request)->message, Buffer();
-  };
-  peers.ask_any(savers, {kUntilDone}, ask).value();
-  return blob;
+  return save_at_any(peers, savers, request);
+}
+
+std::vector<TaskId> merges_of(const Plan& plan) {
+  std::vector<TaskId> tasks;
+  for (Index level = 0; plan.is_closed(level); ++level) {
+    for (Index group = 0; group < plan.blocks(level); ++group)
+      tasks.push_back({Kind::remainder, level, group});
+    for (Index group = 0; group < plan.blocks(level + 1); ++group)
+      tasks.push_back({Kind::strip, level + 1, group});
+  }
+  return tasks;
+}
+
+// The link that closed the level seals all that went before.
+std::pair<PanelDigest, Index> name_of_merge(const Plan& plan, TaskId task) {
+  return {plan.digests().at(links_for(task) - 1), 2 * task.group + (task.kind == Kind::strip)};
+}
+
+pb::Blob save_merge(Peers& peers, Epoch epoch, std::span<const WorkerId> hosts, TaskId task) {
+  wire::SaveGroup request;
+  request.set_epoch(epoch);
+  *request.mutable_merge() = request_for(epoch, {task, {0}});
+  return save_at_any(peers, hosts, request);
 }
 
 HostTable::HostTable(const wire::StartRounds& start, const Peers& peers, const Plan& plan)

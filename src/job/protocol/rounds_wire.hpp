@@ -42,6 +42,13 @@ inline std::uint64_t basis_of(const Plan& plan, Index number, const pb::Attempt&
 pb::Blob save_group(Peers& peers, Epoch epoch, std::span<const WorkerId> savers, Index number,
                     bool whole_outcome);
 
+// The tasks that make each closed level's remaining rows into the next matrix.
+std::vector<TaskId> merges_of(const Plan& plan);
+// The basis and the number under which the results of one are saved.
+std::pair<PanelDigest, Index> name_of_merge(const Plan& plan, TaskId task);
+// Throws Failure unless one of the hosts has run it.
+pb::Blob save_merge(Peers& peers, Epoch epoch, std::span<const WorkerId> hosts, TaskId task);
+
 // The hosts of one epoch's tasks, which every worker derives alike from the same message.
 class HostTable {
  public:

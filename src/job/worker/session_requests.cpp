@@ -1,6 +1,7 @@
 #include "job/worker/session_requests.hpp"
 
 #include "job/protocol/checks.hpp"
+#include "job/protocol/hold_points.hpp"
 #include "job/protocol/pace_trial.hpp"
 #include "job/worker/dense/dense_session.hpp"
 #include "job/worker/low_rank/session.hpp"
@@ -108,8 +109,11 @@ class SessionRequests::Handlers {
           return session.input().pass(request, payload);
         });
     serve_in_session<wire::ReadParts, wire::Done, EpochSession>(
-        [](EpochSession& session, const auto& request, const Buffer& x) {
-          return Done{{}, session.input().read_parts(request, x)};
+        [this](EpochSession& session, const auto& request, const Buffer& x) {
+          const Buffer results = session.input().read_parts(request, x);
+          if (request.task() == wire::ReadParts::MULTIPLY && request.shared().root() != session.self())
+            wait_while_held(session.job_id(), "reading", services_.directory.self().name);
+          return Done{{}, results};
         });
     serve_in_session<wire::GetChunk, wire::Done, EpochSession>(
         [](EpochSession& session, const auto& request, const Buffer&) {

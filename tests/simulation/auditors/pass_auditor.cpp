@@ -60,9 +60,13 @@ void PassAuditor::on_event(const Event& event) {
     if (const auto bytes = given_out(asked->shared(), event.packet->payload))
       shared_.try_emplace(name_of(asked->shared()), *bytes);
   }
+  if (const auto plan = message_in<wire::Prepare>(event)) factors_.erase(plan->epoch());
+  if (const auto plan = message_in<wire::PrepareLowRank>(event))
+    factors_[plan->epoch()] = plan->attempt().factors();
   if (const auto asked = message_in<wire::AdoptAnalysis>(event)) {
     if (const auto bytes = given_out(asked->shared(), event.packet->payload))
-      scalings_.emplace(numeric::low_rank::split_buffers(*bytes, 3)[0].view());
+      scalings_[factors_.at(asked->shared().epoch())].emplace(
+          numeric::low_rank::split_buffers(*bytes, 3)[0].view());
   }
   const auto asked = readings_.answered_by(event);
   if (!asked) return;
@@ -75,6 +79,7 @@ void PassAuditor::on_event(const Event& event) {
   if (!is_adjoint) product.sums = event.packet->payload;
   product.is_doubled = task == wire::ReadParts::MULTIPLY_DOUBLED;
   product.has_company = asked->message.has_company();
+  product.factors = factors_[shared.epoch()];
   product.columns = asked->message.columns();
   for (const wire::StoredBlock& part : asked->message.parts()) product.parts.push_back(part.index());
   for (const Index part : asked->message.planned_parts()) product.parts.push_back(part);
@@ -93,13 +98,14 @@ void PassAuditor::keep(Epoch epoch, const Address& receiver, bool is_helper, Pro
 }
 
 // Sums of the adjoint are added up on their way, so there the list of parts is believed. The others are in
-// the matrix's own scales, unless an analysis has mended those, maybe that of an earlier job.
+// the matrix's own scales, unless the analysis of the epoch's very factors has mended those.
 template <numeric::Entry E>
 std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const Product& product) const {
   if (!product.sums) return product.parts;
   const numeric::RowBlock<E> a{system.a.as<const E>().data(), system.n, system.n};
   std::vector<Index> right = parts_that_are_right<E>(system, product, numeric::scaling_of(a));
-  for (const std::string& encoded : scalings_) {
+  if (!scalings_.contains(product.factors)) return right;
+  for (const std::string& encoded : scalings_.at(product.factors)) {
     if (right == product.parts) break;
     const auto scaling = capture([&] { return job::decode_scaling(encoded, system.n); });
     if (scaling && parts_that_are_right<E>(system, product, scaling.value()) == product.parts)

@@ -20,7 +20,8 @@ class PassAuditor {
     std::vector<Index> parts;
     std::optional<Buffer> sums;  // not for the adjoint
     bool is_doubled = false, has_company = false;
-    Index columns = 0;  // of a product with the adjoint, whose scaling follows them
+    std::uint64_t factors = 0;  // if they are low-rank ones
+    Index columns = 0;          // of a product with the adjoint, whose scaling follows them
   };
   struct Job {
     std::string matrix;
@@ -39,7 +40,8 @@ class PassAuditor {
   std::map<std::string, Job> jobs_;
   std::map<Epoch, std::pair<std::string, Address>> epochs_;  // the job, and its coordinator
   std::map<std::array<Index, 3>, Buffer> shared_;  // by epoch, stream and pass, as its root gave it out
-  std::set<std::string> scalings_;                 // of all analyses, encoded
+  std::map<Epoch, std::uint64_t> factors_;         // of low-rank attempts
+  std::map<std::uint64_t, std::set<std::string>> scalings_;  // of their analyses, encoded
   Calls<job::wire::ReadParts> readings_;
 };
 

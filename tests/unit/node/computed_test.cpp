@@ -3,6 +3,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
+#include "farsolve/control.pb.h"
 #include "tests/models/tabulated.hpp"
 #include "tests/unit/node/cluster.hpp"
 
@@ -170,6 +171,27 @@ TEST_F(Computed, AnInstructionThatNoWorkerHasFailsTheJob) {
   cluster.run([&] {
     submit().value();
     EXPECT_EQ(ending().reason(), "it trapped");
+  });
+}
+
+TEST_F(Computed, OneBitThatChangesAfterPassesWereSavedFailsTheJobUnderTheNextCoordinator) {
+  cluster.settings.max_lost_work_s = 10;
+  bool has_changed = false;
+  for (const auto& [name, launcher] : launchers)
+    on_row(name, kUnsampledRow,
+           [&](double& entry) { entry = has_changed ? std::nextafter(entry, 9) : entry; });
+  const auto job = [&] {
+    return control::decode<pb::JobRecord>(cluster.etcd.entries(control::kJobs.all())[0]).job();
+  };
+  cluster.run([&] {
+    submit().value();
+    cluster.world.conditions().work_time = Seconds(0.7);
+    ASSERT_TRUE(eventually([&] { return job().attempts_size() > 0 && job().attempts(0).passes() == 2; },
+                           Seconds(600)));
+    cluster.world.node(job().coordinator()).restart();
+    has_changed = true;
+    cluster.world.conditions().work_time = Seconds(0.001);
+    EXPECT_EQ(ending().state(), pb::FAILED);
   });
 }
 

@@ -356,5 +356,21 @@ TEST_F(RightHandSides, AnXThatTheDisksHaveNoRoomForWaitsAndIsNotSolvedAgain) {
   });
 }
 
+TEST_F(RightHandSides, AnXThatWaitsForRoomHoldsUpNoOtherLoadCaseOfItsMatrix) {
+  const LoadCases large("full", 14'000), small("small", 1);
+  run([&] {
+    submit(large).value();
+    submit(small).value();
+    leave_free(2 * kMiB);
+    ASSERT_FALSE(control::may_share_passes(job("full")));
+    ASSERT_NE(job("small").state(), pb::SOLVED);
+    EXPECT_TRUE(world::eventually([&] { return job("small").state() == pb::SOLVED; }));
+    EXPECT_THAT(job("full").reason(), HasSubstr("x is verified"));
+    leave_free(kGiB);
+    EXPECT_LT(residual(large), 1e-11);
+    EXPECT_LT(residual(small), 1e-11);
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::node

@@ -64,9 +64,11 @@ wire::Poll ProgressTracker::next_poll(WorkerId worker) const {
 // coordinator its unsaved refinement.
 double ProgressTracker::unsaved_flops_limit() const {
   const Settings& settings = services_.settings;
-  const double other_s = settings.failure_timeout_s + job_journal_.job().progress().unsaved_refinement_s();
+  const pb::Progress& progress = job_journal_.job().progress();
+  const double other_s =
+      settings.failure_timeout_s + progress.unsaved_refinement_s() + progress.unsaved_replies_s();
   const double seconds = std::max(settings.max_lost_work_s - other_s, settings.max_lost_work_s / 4);
-  return kPlannedLoss * seconds * job_journal_.job().progress().flops_per_s() / worker_group_.worst_loss();
+  return kPlannedLoss * seconds * progress.flops_per_s() / worker_group_.worst_loss();
 }
 
 void ProgressTracker::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {

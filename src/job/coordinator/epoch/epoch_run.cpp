@@ -34,6 +34,20 @@ std::optional<numeric::Certificate> certificate_from(const std::optional<pb::Job
   return certificate_in(owner->accuracy());
 }
 
+void add_lost_work(pb::Job& job, Seconds lost) {
+  if (job.recoveries().empty()) return;
+  pb::Recovery& latest = *job.mutable_recoveries()->rbegin();
+  latest.set_lost_work_s(latest.lost_work_s() + lost.count());
+}
+
+// Of all in it that a product depends on.
+std::uint64_t checksum_of(const numeric::Scaling& scaling, std::uint64_t seed = 0) {
+  for (const std::vector<int>* exponents : {&scaling.row_exponents, &scaling.col_exponents})
+    seed =
+        checksum({reinterpret_cast<const char*>(exponents->data()), exponents->size() * sizeof(int)}, seed);
+  return seed;
+}
+
 }  // namespace
 
 void Carried::read_owner(const Services& services, const pb::Job& job) {
@@ -60,6 +74,8 @@ EpochRun::EpochRun(const EpochContext& context)
               matrix_shape(job_journal_.job())),
       clock_(now()) {
   if (carried_.rhs && !carried_.rhs->serves(job_journal_.attempt())) carried_.rhs.reset();
+  carried_.reply_cache.begin_epoch(services_, job_journal_.job(),
+                                   carried_.fault ? carried_.fault->unnoticed : Seconds());
 }
 
 EpochRun::~EpochRun() { worker_group_.end_epoch(keep_tiles_, solved_); }
@@ -79,7 +95,7 @@ EpochRun::Ending EpochRun::run() {
     if (!carried_.fault) carried_.fault = fault;
     throw Failure({Code::unavailable, fault.cause});
   };
-  race({do_work, watch, [this] { keep_record(); }}).value();
+  race({do_work, watch, [this] { keep_record(); }, [this] { carried_.reply_cache.keep_saving(); }}).value();
   update_record();
   const auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending);
   keep_tiles_ = !attempt_failure || attempt_failure->keeps_tiles || !may_factor();
@@ -101,6 +117,9 @@ void EpochRun::keep_record() {
 }
 
 void EpochRun::update_record() {
+  pb::Job& job = job_journal_.job();
+  carried_.reply_cache.add_to(*job.mutable_progress(), !is_held_);
+  if (!carried_.fault) add_lost_work(job, carried_.reply_cache.take_lost_work());
   update_progress();
   pb::Timing& timing = *job_journal_.job().mutable_timing();
   const double elapsed = (now() - std::exchange(clock_, now())).count();
@@ -119,7 +138,9 @@ void EpochRun::enter_phase(const char* phase) {
 }
 
 void EpochRun::pass_hold_point(std::string_view point) {
+  is_held_ = true;
   wait_while_held(job_journal_.job().id(), point, services_.directory.self().name);
+  is_held_ = false;
 }
 
 void EpochRun::count_pass() {
@@ -160,11 +181,8 @@ void EpochRun::fetch_right_hand_sides() {
 
 void EpochRun::restore_right_hand_sides() {
   pb::Job& job = job_journal_.job();
-  const Seconds lost = carried_.rhs.emplace(services_, job).lost_work();
-  if (job.recoveries().empty()) return;
-  pb::Recovery& latest = *job.mutable_recoveries()->rbegin();
-  latest.set_lost_work_s(latest.lost_work_s() + lost.count());
-  update_record();  // so that no record has it both as lost and as unsaved
+  add_lost_work(job, carried_.rhs.emplace(services_, job).lost_work());
+  if (!job.recoveries().empty()) update_record();  // so that no record has it both as lost and as unsaved
 }
 
 template <numeric::Entry E>
@@ -196,11 +214,12 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
   const auto for_sign =
       job.options().wants_sign() && job.matrix_of().empty() ? std::optional(remote) : std::nullopt;
   const auto serve_passengers = passengers_.emplace(services_, job).share(remote);
-  carried_.reply_cache.keep_to(job_journal_.attempt().factors(), history);
+  carried_.reply_cache.set_history(checksum_of(remote.scaling, history));
   carried_.reply_cache.assist(remote);
   const auto multiply_adjoint = [this](const numeric::Scaling& scaling) {
     return carried_.reply_cache.assisted<E>(
-        "multiply adjoint", [this, scaling](numeric::View<const E> y, numeric::Summation summation) {
+        fmt::format("multiply adjoint {}", checksum_of(scaling)),
+        [this, scaling](numeric::View<const E> y, numeric::Summation summation) {
           return count_pass(), matrix_.multiply_adjoint(scaling, y, summation);
         });
   };

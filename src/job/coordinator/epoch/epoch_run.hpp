@@ -136,6 +136,7 @@ class EpochRun {
   Instant clock_;  // up to when the phases' times are counted
   bool keep_tiles_ = true;
   bool solved_ = false;
+  bool is_held_ = false;
 };
 
 }  // namespace farsolve::job

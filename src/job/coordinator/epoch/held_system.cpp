@@ -30,14 +30,15 @@ class Answerer {
       throw Failure(error(Code::failed, "the factors are in the scales of the other transposition"));
     const Index width = columns_per_rhs(job);
     const Matrix<E> rows(b, job.rhs_count() * width, job.n()), x(rows.rows, rows.cols);
-    numeric::RemoteSystem<E> system = system_for(job);
+    const numeric::RemoteSystem<E> whole = system_for(job);
     std::optional<numeric::Certificate>& certificate = certificates_[request.transpose()];
     numeric::Findings findings{.verdict = Verdict::solved};
     std::uint64_t checksum_change = 0;
     for (Index first = 0; first < job.rhs_count();) {
       const auto grant = services_.refinement_memory.acquire(job, attempt, job.rhs_count() - first);
       const Index top = first * width, bottom = top + grant.rhs_count * width;
-      system.direction_bytes = grant.direction_bytes;
+      numeric::RemoteSystem<E> system = whole;
+      services_.refinement_memory.keep_within(grant, width, system);
       system.certificate = certificate;
       Matrix<E> columns;
       offload(Lane::io, [&] { columns = numeric::transposed<E>(rows.row_range(top, bottom)); });

@@ -26,6 +26,10 @@ class ModelReferee {
   // others' too, so that x answers a matrix that some one processor gives. Waits in a fiber, and throws
   // Failure.
   void confirm(const pb::Job& job);
+  // The checksums that it keeps. They are saved with the results of passes, and whoever takes those up must
+  // hear them first, which throws Failure as a worker's report would.
+  Buffer testify() const;
+  void hear_testimony(const Buffer& testimony);
   // Until then, every ruling voids the attempt.
   void note_voided() { voids_attempt_ = false; }
   // Bars those that cannot run the program, or give other bits. Throws Failure if none is left.

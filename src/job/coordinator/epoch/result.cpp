@@ -45,7 +45,8 @@ Result<pb::Blob> put_when_enough_are_live(store::Store& store, JobJournal& job_j
 
 }  // namespace
 
-void store_result(const Services& services, JobJournal& job_journal, RightHandSides& solved) {
+void store_result(const Services& services, JobJournal& job_journal, RightHandSides& solved,
+                  const std::function<void()>& before_waiting_for_room) {
   pb::Job& job = job_journal.job();
   const Columns& x = solved.x();
   Result<pb::Blob> blob =
@@ -53,6 +54,7 @@ void store_result(const Services& services, JobJournal& job_journal, RightHandSi
   control::RoomShortage shortage;
   for (Seconds wait = kShortestWait; !blob && blob.error().code == Code::no_space;) {
     probe("solve.result_waits_for_disk");
+    before_waiting_for_room();
     job.mutable_progress()->set_result_lacks_room(true);
     shortage.note(services.jobs, job.id());
     // A whole copy of a block goes to one worker, however little the others get.

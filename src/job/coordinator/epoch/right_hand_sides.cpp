@@ -74,12 +74,6 @@ Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& j
                                Helpers* helpers) {
   stored_.reset();
   saved_.resume();
-  system.multiply = [this, multiply = system.multiply](numeric::View<const E> x,
-                                                       numeric::Summation summation) {
-    auto products = multiply(x, summation);
-    saved_.note_work();
-    return products;
-  };
   side_by_side([&] { load(); }, [&] { refine_all(system, job, reply_cache, helpers); });
   if (findings_.verdict != Verdict::solved) {
     check_each_block([](Index, const Buffer&) { return true; });  // or damage could fail the job
@@ -101,13 +95,12 @@ void RightHandSides::refine_all(numeric::RemoteSystem<E> system, const pb::Job& 
     // Helpers take the certificate that they are sent for one that serves the job.
     if (system.certificate && !system.certificate->serves(entry_errors_of(job))) system.certificate.reset();
     if (count_ - solved_ > width && !std::exchange(asked_helpers, true)) {
-      refine_on(*helpers, width, system, job);
+      refine_on(*helpers, width, system, job, reply_cache);
     } else {
-      refine_next(system, job, count_, helpers);
+      refine_next(system, job, count_, reply_cache, helpers);
     }
     // After the last, the result is stored.
     if (solved_ < count_ && findings_.verdict == Verdict::solved) saved_.save_if_due(columns_);
-    reply_cache.forget_replies();
   }
 }
 
@@ -124,25 +117,34 @@ std::deque<RhsRange> RightHandSides::unsolved(Index width) const {
 
 template <numeric::Entry E>
 void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most,
-                                 Helpers* helpers, const std::function<void()>& has_room) {
+                                 ReplyCache& reply_cache, Helpers* helpers,
+                                 const std::function<void()>& has_room) {
   const Instant began = now();
   RhsRange rhs_range = unsolved(count_).front();
   const auto grant = services_.refinement_memory.acquire(job, *job.attempts().rbegin(), rhs_range.count,
                                                          system.certificate.has_value());
   if (has_room) has_room();
-  rhs_range.count = std::min(most, grant.rhs_count);
-  system.direction_bytes = grant.direction_bytes;
-  saved_.resume();
-  if (helpers && start_.first != rhs_range) start_ = {rhs_range, helpers->earlier_iterates(rhs_range)};
-  if (helpers) helpers->use_backup(system, rhs_range, start_.second);
+  saved_.resume(), saved_.set_own(rhs_range.first);
+  reply_cache.begin_batch(rhs_range.first, [this] { return saved_.save_all(columns_); });
+  // A later epoch has the same width and start, so that it asks the same questions.
+  const Index fitting = std::min(most, grant.rhs_count);
+  const Buffer width =
+      reply_cache.recall("width", {}, [&] { return Buffer::copy_of(std::to_string(fitting)); });
+  rhs_range.count = std::min<Index>(fitting, std::stoll(std::string(width.view())));
+  if (helpers) {
+    const auto fetch = [&] { return helpers->earlier_iterates(rhs_range); };
+    helpers->use_backup(system, rhs_range, reply_cache.recall("start", {}, fetch));
+  }
+  services_.refinement_memory.keep_within(grant, columns_per_rhs(job), system);
   take(rhs_range, refine_batch(system, job, rhs_range, columns_of(rhs_range, {0, job.n()})));
+  reply_cache.end_stage();
   time_per_rhs_ = (now() - began) / rhs_range.count;
 }
 
 // Without a certificate, the coordinator makes one with the first right-hand side, while the helpers begin.
 template <numeric::Entry E>
 void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::RemoteSystem<E>& system,
-                               const pb::Job& job) {
+                               const pb::Job& job, ReplyCache& reply_cache) {
   std::deque<RhsRange> batches = unsolved(width);
   if (!system.certificate && (++batches.front().first, --batches.front().count) == 0) batches.pop_front();
   if (!helpers.are_worth_asking(batches)) return;
@@ -154,7 +156,7 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
   const auto refine_first = [&] {
     if (!system.certificate) {
       const auto joined = helpers.join_in();
-      refine_next(system, job, 1, &helpers, [&] { may_begin = true, changed.notify(); });
+      refine_next(system, job, 1, reply_cache, &helpers, [&] { may_begin = true, changed.notify(); });
     }
     time_per_rhs_ *= std::min(1.0, kBatchTimesForHelpers * double(solved_) / double(count_ - solved_ + 1));
     findings_.verdict == Verdict::solved

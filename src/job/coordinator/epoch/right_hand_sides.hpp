@@ -23,7 +23,7 @@ class RightHandSides {
   // Says how many are solved, and adds the time of the others to a fresh estimate for the factorisation.
   void add_to(pb::Progress& progress) const;
 
-  // Goes on with the unsolved batches, and clears `reply_cache` after each of its own. Returns the worst
+  // Goes on with the unsolved batches, and makes each of its own a stage of `reply_cache`. Returns the worst
   // findings of all, or those of one that failed. `helpers` may be null.
   template <numeric::Entry E>
   numeric::Findings solve(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
@@ -41,13 +41,14 @@ class RightHandSides {
   void await_load();
   std::deque<RhsRange> unsolved(Index width) const;
   template <numeric::Entry E>
-  void refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most, Helpers* helpers,
-                   const std::function<void()>& has_room = {});
+  void refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most, ReplyCache& reply_cache,
+                   Helpers* helpers, const std::function<void()>& has_room = {});
   template <numeric::Entry E>
   void refine_all(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
                   Helpers* helpers);
   template <numeric::Entry E>
-  void refine_on(Helpers& helpers, Index width, const numeric::RemoteSystem<E>& system, const pb::Job& job);
+  void refine_on(Helpers& helpers, Index width, const numeric::RemoteSystem<E>& system, const pb::Job& job,
+                 ReplyCache& reply_cache);
   void store_through(Helpers& helpers, const pb::Job& job);
   Buffer columns_of(RhsRange rhs_range, RowSpan rows);
   bool take(RhsRange rhs_range, const RefinedBatch& batch);
@@ -65,8 +66,6 @@ class RightHandSides {
   bool damaged_ = false;
   std::vector<bool> is_solved_;  // these columns hold x, and the rest b
   Index solved_ = 0;
-  // Of the coordinator's own batch. A later epoch starts there too, so that it asks the same questions.
-  std::pair<RhsRange, Buffer> start_;
   numeric::Findings findings_{.verdict = numeric::Verdict::solved};
   std::optional<pb::Blob> stored_;
   Digest digest_;           // of that

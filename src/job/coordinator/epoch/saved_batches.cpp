@@ -30,11 +30,23 @@ Findings worst_of(const Findings& one, const Findings& other) {
   return worst;
 }
 
+Digest subject_of_saved_work(const pb::Job& job) {
+  return sha256(
+      fmt::format("{} {} {}", job.id(), to_hex(job.input_digest()), job.attempts().rbegin()->factors()));
+}
+
+Result<Buffer> read_saved_work(const Services& services, const pb::Blob& blob, Instant began) {
+  const Instant give_up_at = began + Seconds(kTimeoutsForReading * services.settings.failure_timeout_s);
+  for (;; sleep_for(kBetweenReads)) {
+    auto bytes = services.store.get_blob(blob);
+    if (bytes || bytes.error().code != Code::unavailable || now() > give_up_at) return bytes;
+  }
+}
+
 SavedBatches::SavedBatches(const Services& services, const pb::Job& job)
     : services_(services),
       job_id_(job.id()),
-      subject_(sha256(
-          fmt::format("{} {} {}", job.id(), to_hex(job.input_digest()), job.attempts().rbegin()->factors()))),
+      subject_(subject_of_saved_work(job)),
       n_(job.n()),
       count_(job.rhs_count()),
       entry_bytes_(entry_bytes(job.dtype())) {}
@@ -43,10 +55,10 @@ std::vector<SavedBatches::Solved> SavedBatches::restore(const pb::Progress& prog
                                                         const Columns& columns) {
   std::vector<Solved> restored;
   lost_work_ = Seconds(progress.unsaved_refinement_s());
-  const Instant give_up_at = now() + Seconds(kTimeoutsForReading * services_.settings.failure_timeout_s);
+  const Instant began = now();
   const auto named = progress.saved_batches();  // the record changes meanwhile
   for (const pb::SavedBatch& saved : named) {
-    const auto bytes = read(saved, give_up_at);
+    const auto bytes = read(saved, began);
     const auto batch = bytes ? put_back(saved, bytes.value(), columns) : std::nullopt;
     probe(batch ? "solve.restored_batch" : "solve.saved_batch_was_lost");
     if (batch) {
@@ -59,15 +71,12 @@ std::vector<SavedBatches::Solved> SavedBatches::restore(const pb::Progress& prog
   return restored;
 }
 
-Result<Buffer> SavedBatches::read(const pb::SavedBatch& saved, Instant give_up_at) {
+Result<Buffer> SavedBatches::read(const pb::SavedBatch& saved, Instant began) {
   pb::Blob blob;
   blob.set_bucket(bucket_of(job_id_));
   blob.set_size(saved.size());
   *blob.mutable_digests() = saved.digests();
-  for (;; sleep_for(kBetweenReads)) {
-    auto bytes = services_.store.get_blob(blob);
-    if (bytes || bytes.error().code != Code::unavailable || now() > give_up_at) return bytes;
-  }
+  return read_saved_work(services_, blob, began);
 }
 
 // The checksum shows that this is the x that passed the gate, and that the gate saw these columns of b.
@@ -98,19 +107,13 @@ std::optional<SavedBatches::Solved> SavedBatches::put_back(const pb::SavedBatch&
   return Solved{rhs_range, batch.findings, change};
 }
 
-void SavedBatches::note_work() {
-  under_way_ += now() - counted_until_;
-  resume();
-}
-
 void SavedBatches::add(RhsRange rhs_range, const RefinedBatch& batch) {
-  note_work();
   unsaved_[rhs_range.first] = {rhs_range, batch.findings, batch.checksum_change,
-                               std::exchange(under_way_, {})};
+                               now() - std::exchange(counted_until_, now())};
 }
 
 Seconds SavedBatches::unsaved_work() const {
-  Seconds work = under_way_;
+  Seconds work{};
   for (const auto& [first, batch] : unsaved_) work += batch.work;
   return work;
 }
@@ -120,8 +123,13 @@ Seconds SavedBatches::interval() const { return Seconds(kMostUnsaved * services_
 bool SavedBatches::is_far_behind() const { return unsaved_work() >= 2 * interval(); }
 
 void SavedBatches::save_if_due(const Columns& columns, bool work_goes_on) {
+  if (const auto turn = saving_.acquire(); unsaved_work() < interval() || now() < next_try_) return;
+  std::ignore = save_all(columns);
+  if (!work_goes_on) resume();
+}
+
+Status SavedBatches::save_all(const Columns& columns) {
   const auto turn = saving_.acquire();
-  if (unsaved_work() < interval() || now() < next_try_) return;
   while (!unsaved_.empty()) {
     Solved joined = unsaved_.begin()->second;
     while (size_of(joined.rhs_range) < kMostJoined && unsaved_.contains(joined.rhs_range.end())) {
@@ -135,12 +143,12 @@ void SavedBatches::save_if_due(const Columns& columns, bool work_goes_on) {
       probe("solve.batch_was_not_saved");
       JobLog{job_id_}.warn("Solved right-hand sides were not saved: {}", saved.error().message);
       next_try_ = now() + interval();
-      break;
+      return saved;
     }
     unsaved_.erase(unsaved_.lower_bound(joined.rhs_range.first),
                    unsaved_.lower_bound(joined.rhs_range.end()));
   }
-  if (!work_goes_on) resume();
+  return {};
 }
 
 Status SavedBatches::save(const Solved& batch, const Columns& columns) {
@@ -168,7 +176,8 @@ Status SavedBatches::save(const Solved& batch, const Columns& columns) {
 
 void SavedBatches::add_to(pb::Progress& progress) const {
   progress.mutable_saved_batches()->Assign(saved_.begin(), saved_.end());
-  progress.set_unsaved_refinement_s(unsaved_work().count());
+  const Seconds of_own = unsaved_.contains(own_) ? unsaved_.at(own_).work : Seconds();
+  progress.set_unsaved_refinement_s((unsaved_work() - of_own).count());
 }
 
 }  // namespace farsolve::job

@@ -10,6 +10,11 @@ namespace farsolve::job {
 // Of two batches that are solved. The warning goes with the largest forward error.
 numeric::Findings worst_of(const numeric::Findings& one, const numeric::Findings& other);
 
+// Of the job, its input and its latest attempt.
+Digest subject_of_saved_work(const pb::Job& job);
+// Waits for silent workers, but not for long after the reading `began`.
+Result<Buffer> read_saved_work(const Services& services, const pb::Blob& blob, Instant began);
+
 // The checkpoint of a refinement: solved batches are put into the store, and the job's record names them by
 // their digests. `columns` are always the job's b, with x in those that are solved.
 class SavedBatches {
@@ -28,12 +33,14 @@ class SavedBatches {
   // What earlier coordinators had refined beyond those.
   Seconds lost_work() const { return lost_work_; }
 
-  // The time from either of these to the next note_work() counts as work.
+  // The time from either of these to the next add() counts as work.
   void resume() { counted_until_ = now(); }
-  void note_work();
   void add(RhsRange rhs_range, const RefinedBatch& batch);
+  // The coordinator's latest batch. The ReplyCache answers for its work, until the next begins.
+  void set_own(Index first_rhs) { own_ = first_rhs; }
   // A job can end without them, so if the store refuses, they wait for a later call.
   void save_if_due(const Columns& columns, bool work_goes_on = false);
+  Status save_all(const Columns& columns);
   // Less work than this is not worth saving.
   Seconds interval() const;
   // So much is unsaved that refinement should wait for the store.
@@ -43,19 +50,20 @@ class SavedBatches {
  private:
   Seconds unsaved_work() const;
   Status save(const Solved& batch, const Columns& columns);
-  Result<Buffer> read(const pb::SavedBatch& saved, Instant give_up_at);
+  Result<Buffer> read(const pb::SavedBatch& saved, Instant began);
   std::optional<Solved> put_back(const pb::SavedBatch& saved, const Buffer& bytes,
                                  const Columns& columns) const;
   Bytes size_of(RhsRange rhs_range) const { return n_ * rhs_range.count * entry_bytes_; }
 
   const Services& services_;
   const std::string job_id_;
-  const Digest subject_;  // of the job, its input and its attempt
+  const Digest subject_;
   const Index n_, count_;
   const Bytes entry_bytes_;
   std::vector<pb::SavedBatch> saved_;
   std::map<Index, Solved> unsaved_;  // by their first right-hand side
-  Seconds under_way_{}, lost_work_{};
+  Index own_ = -1;
+  Seconds lost_work_{};
   Instant counted_until_{}, next_try_{};
   Semaphore saving_{1};
 };

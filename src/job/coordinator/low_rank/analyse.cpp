@@ -10,11 +10,9 @@ Surveyor surveyor_of(DistributedMatrix& matrix) {
   const auto find_neighbours = [&matrix](const numeric::Scaling& scaling) {
     const matrix::Shape& shape = matrix.shape();
     Neighbours neighbours(shape.n, numbers_per_entry(shape.dtype));
-    matrix.read_parts(wire::ReadParts::FIND_NEIGHBOURS, encode(scaling),
-                      Neighbours::record_size(neighbours.reals_per_entry()),
-                      [&](Index part, const Buffer& records) {
-                        neighbours.set(shape.first_row(part), records.as<const std::byte>());
-                      });
+    const Buffer records = matrix.read_all_parts(wire::ReadParts::FIND_NEIGHBOURS, encode(scaling),
+                                                 Neighbours::record_size(neighbours.reals_per_entry()));
+    offload(Lane::io, [&] { neighbours.set(0, records.as<const std::byte>()); });
     return neighbours;
   };
   return {find_neighbours, matrix.scaling_passes().measure_columns,

@@ -12,7 +12,8 @@ constexpr Seconds kTimeToNoticeLoss{0.2};
 
 class Surveyors {
  public:
-  Surveyors(WorkerGroup& worker_group, Epoch epoch) : peers_(worker_group.peers()), epoch_(epoch) {
+  Surveyors(WorkerGroup& worker_group, Epoch epoch, const Recall& recall)
+      : peers_(worker_group.peers()), epoch_(epoch), recall_(recall) {
     for (WorkerId worker = 0; const lu::WorkerSlot& slot : worker_group.worker_slots()) {
       if (slot.threads > 0) able_.push_back(worker);
       ++worker;
@@ -20,11 +21,18 @@ class Surveyors {
     able_ = peers_.nearest_first(able_);
   }
 
-  // Any worker gives the same answer. Others are asked only in place of lost ones: if live ones fail, as when
-  // the model cannot be read, the epoch ends.
   Buffer ask(wire::SurveyModel request, wire::SurveyModel::Task task, const std::vector<WorkerId>& first = {},
              const Buffer& payload = {}) {
-    request.set_epoch(epoch_), request.set_task(task);
+    request.set_task(task);
+    return recall_(request.SerializeAsString(), payload,
+                   [&] { return ask_workers(request, first, payload); });
+  }
+
+ private:
+  // Any worker gives the same answer. Others are asked only in place of lost ones: if live ones fail, as when
+  // the model cannot be read, the epoch ends.
+  Buffer ask_workers(wire::SurveyModel request, const std::vector<WorkerId>& first, const Buffer& payload) {
+    request.set_epoch(epoch_);
     const auto call = [&](WorkerId worker) {
       return peers_.call<wire::Done>(worker, request, payload)->payload;
     };
@@ -37,7 +45,6 @@ class Surveyors {
     }
   }
 
- private:
   std::vector<WorkerId> candidates(std::vector<WorkerId> workers) const {
     for (const WorkerId worker : able_) {
       if (std::ssize(workers) == kCandidates) break;
@@ -48,15 +55,17 @@ class Surveyors {
 
   Peers& peers_;
   const Epoch epoch_;
+  const Recall& recall_;
   std::vector<WorkerId> able_;
 };
 
 }  // namespace
 
-std::variant<Analysis, AttemptFailure> analyse_model(
-    WorkerGroup& worker_group, Epoch epoch, Index n, Index width,
-    const std::function<Holders(Index blocks)>& compressors) {
-  Surveyors surveyors(worker_group, epoch);
+std::variant<Analysis, AttemptFailure> analyse_model(WorkerGroup& worker_group, Epoch epoch, Index n,
+                                                     Index width,
+                                                     const std::function<Holders(Index blocks)>& compressors,
+                                                     const Recall& recall) {
+  Surveyors surveyors(worker_group, epoch, recall);
   const Buffer points = surveyors.ask({}, wire::SurveyModel::POINTS);
   validate(points.size() == n * Bytes(sizeof(Point)), "every unknown has a point");
   std::vector<BlockSurvey> surveys;

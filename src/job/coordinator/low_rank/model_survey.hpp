@@ -2,7 +2,7 @@
 
 #include <variant>
 
-#include "job/group/worker_group.hpp"
+#include "job/passes/distributed_matrix.hpp"
 #include "job/protocol/attempt_failure.hpp"
 #include "job/protocol/low_rank_wire.hpp"
 
@@ -12,6 +12,7 @@ namespace farsolve::job::low_rank {
 // the workers that will compress its strip, since a model may remember its dearest entries. Throws Failure.
 std::variant<Analysis, AttemptFailure> analyse_model(WorkerGroup& worker_group, Epoch epoch, Index n,
                                                      Index width,
-                                                     const std::function<Holders(Index blocks)>& compressors);
+                                                     const std::function<Holders(Index blocks)>& compressors,
+                                                     const Recall& recall);
 
 }  // namespace farsolve::job::low_rank

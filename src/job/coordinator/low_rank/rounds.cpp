@@ -91,6 +91,7 @@ wire::StartRounds Rounds::start(const Holders& strips) {
     *start.add_checkpoint() = keepers_[number++].empty() ? blob : pb::Blob();
   }
   *start.mutable_saved_outcomes() = checkpoint_.early().outcomes();
+  *start.mutable_saved_merges() = checkpoint_.early().merges();
   start.set_compressed_bytes(job_journal_.attempt().compressed_bytes());
   for (const auto& [number, workers] : recovered_.outcomes) eliminated_.insert(number);
   hosts_.emplace(start, worker_group_.peers(), plan_);
@@ -232,9 +233,15 @@ void Rounds::place_shelves(TeamSize size, Team& team) const {
 
 std::vector<WorkerId> Rounds::savers_of(Index number) {
   std::vector<WorkerId> savers = hosts_->keepers(number);
-  for (const Candidate& host : hosts_->candidates(plan_.group_at(number), kAtOnce))
-    savers.push_back(host.worker);
+  std::ranges::copy(hosts_of(plan_.group_at(number)), std::back_inserter(savers));
   return savers;
+}
+
+std::vector<WorkerId> Rounds::hosts_of(GroupId id) {
+  std::vector<WorkerId> workers;
+  if (!hosts_) return workers;
+  for (const Candidate& host : hosts_->candidates(id, kAtOnce)) workers.push_back(host.worker);
+  return workers;
 }
 
 }  // namespace farsolve::job::low_rank

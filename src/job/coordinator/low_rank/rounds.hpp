@@ -35,6 +35,8 @@ class Rounds {
   // The groups that have been eliminated, and who can save one.
   const std::set<Index>& eliminated() const { return eliminated_; }
   std::vector<WorkerId> savers_of(Index number);
+  // None before start().
+  std::vector<WorkerId> hosts_of(GroupId id);
 
  private:
   using Contacts = numeric::low_rank::skeleton::Contacts;

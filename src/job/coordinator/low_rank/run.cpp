@@ -248,12 +248,16 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
                        (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
   if (!carried && origin == 0) {
     job_journal_.begin_activity(kOrdering);
+    const Recall recall = std::bind_front(&ReplyCache::recall, &carried_.reply_cache);
+    carried_.reply_cache.begin_ordering(), matrix_.survey_through(recall);
     pass_hold_point("ordering");
     if (auto flaw = job_journal_.job().has_scales() ? find_flaw(matrix_) : std::nullopt) return flaw;
-    auto analysis = cross                  ? analyse_model(worker_group_, job_journal_.epoch(), n, width,
-                                                           std::bind_front(&Compression::likely_holders, &compression_))
+    auto analysis = cross
+                        ? analyse_model(worker_group_, job_journal_.epoch(), n, width,
+                                        std::bind_front(&Compression::likely_holders, &compression_), recall)
                     : has_special_scales() ? analyse(matrix_, width, special_scales())
                                            : analyse(matrix_, width);
+    carried_.reply_cache.end_stage(), matrix_.survey_through({});
     if (const auto* attempt_failure = std::get_if<AttemptFailure>(&analysis)) return *attempt_failure;
     carried_.analysis = std::get<Analysis>(std::move(analysis));
   } else if (!carried) {

@@ -52,6 +52,7 @@ class Run final : public EpochRun {
 
   void save_early_work();
   std::vector<std::function<wire::EarlyWork()>> unsaved_early_work();
+  bool awaits_early_saves() const;
   void count_early_work();
   Seconds write_off_early_work(const Fault& fault);
   static AttemptFailure lost_checkpoint();
@@ -88,6 +89,8 @@ class Run final : public EpochRun {
   const Instant began_ = now();
   Instant last_logged_ = began_;
   Instant counted_until_ = began_;
+  std::optional<Instant> saving_since_;  // the early work that the latest look has found
+  Instant last_saved_ = began_;
   const bool began_short_of_workers_ = lacks_workers();
   std::vector<wire::PollReply> poll_replies_;
   std::vector<Index> known_panels_;  // by worker

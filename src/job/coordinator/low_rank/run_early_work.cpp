@@ -9,6 +9,9 @@ namespace {
 
 // Of the budget: how long an attempt works before it begins to save, and then between two looks for more.
 constexpr double kLongestUnsaved = 1.0 / 3, kBetweenLooks = 1.0 / 20;
+// Of the budget: how long the saves of one look may take before the work waits for them, and for how long it
+// waits for a store that saves nothing.
+constexpr double kLongestLag = 0.15, kLongestWait = 0.4;
 constexpr Seconds kShortestLook{0.1};
 constexpr Index kLeastSavesAtOnce = 4, kWorkersPerSave = 2;
 
@@ -40,11 +43,19 @@ void Run::save_early_work() {
       continue;
     const auto saves = unsaved_early_work();
     const Index at_once = std::max(kLeastSavesAtOnce, worker_group_.size() / kWorkersPerSave);
+    saving_since_ = last_saved_ = now();
     for_each_index(std::ssize(saves), at_once, [&](Index i) {
       if (finished()) return;
-      if (const auto saved = capture(saves[i])) checkpoint_.add_early(saved.value());
+      if (const auto saved = capture(saves[i])) checkpoint_.add_early(saved.value()), last_saved_ = now();
     }).value();
+    saving_since_.reset();
   }
+}
+
+bool Run::awaits_early_saves() const {
+  const Seconds budget(services_.settings.max_lost_work_s);
+  return !team_ && saving_since_ && now() - *saving_since_ > kLongestLag * budget &&
+         now() - last_saved_ < kLongestWait * budget;
 }
 
 std::vector<std::function<wire::EarlyWork()>> Run::unsaved_early_work() {
@@ -76,12 +87,20 @@ std::vector<std::function<wire::EarlyWork()>> Run::unsaved_early_work() {
       return save_group(worker_group_.peers(), job_journal_.epoch(), savers, number, /*whole_outcome=*/true);
     });
   }
+  for (const TaskId task : rounds_ ? merges_of(*plan()) : std::vector<TaskId>()) {
+    const auto [basis, number] = name_of_merge(*plan(), task);
+    if (find_saved(checkpoint_.early().merges(), basis, number)) continue;
+    add(&Work::add_merges, basis, number, [this, task, hosts = rounds_->hosts_of({task.level, task.group})] {
+      return save_merge(worker_group_.peers(), job_journal_.epoch(), hosts, task);
+    });
+  }
   return saves;
 }
 
-// Waiting for a sender is no work.
+// Waiting for a sender is no work. Nor is waiting for the store.
 void Run::count_early_work() {
-  const double elapsed_s = (now() - std::exchange(counted_until_, now())).count();
+  const Seconds elapsed = now() - std::exchange(counted_until_, now());
+  const double elapsed_s = awaits_early_saves() ? 0 : elapsed.count();
   if (team_ || job_journal_.attempt().reused_factors() || part_mender_.awaits_parts()) return;
   pb::EarlyTimes& times = *job_journal_.job().mutable_progress()->mutable_early();
   if (encoded_analysis_.empty()) {
@@ -103,11 +122,15 @@ Seconds Run::write_off_early_work(const Fault& fault) {
   if (fault.was_outlived)
     (rounds_s > 0 ? rounds_s : compressing_s > 0 ? compressing_s : ordering_s) -= fault.unnoticed.count();
   const wire::EarlyWork& saved = checkpoint_.early();
+  const double kept_s =
+      std::clamp(carried_.reply_cache.work_kept_of_ordering().count(), 0.0, std::max(ordering_s, 0.0));
+  ordering_s -= kept_s;
   const double lost_s =
       write_off(ordering_s, 1, carried_.analysis || recovered_.origin != 0) +
       write_off(compressing_s, times.strips(), count_left(recovered_.strip_holders, saved.strips())) +
       write_off(rounds_s, times.tasks(), count_left(recovered_.outcomes, saved.outcomes()));
-  times.set_ordering_s(ordering_s), times.set_compressing_s(compressing_s), times.set_rounds_s(rounds_s);
+  times.set_ordering_s(kept_s + ordering_s), times.set_compressing_s(compressing_s),
+      times.set_rounds_s(rounds_s);
   times.set_strips(count_left(recovered_.strip_holders, saved.strips()));
   times.set_tasks(count_left(recovered_.outcomes, saved.outcomes()));
   return Seconds(lost_s);

@@ -80,6 +80,7 @@ wire::Poll Run::next_poll(WorkerId worker) const {
   poll.set_known_panels(known_panels_[worker]);
   if (checkpoint_.lag() > Seconds(kMostLag * services_.settings.max_lost_work_s))
     poll.set_factor_below(history_.steps());
+  if (awaits_early_saves()) poll.set_factor_below(kHoldEarlyWork);
   return poll;
 }
 

@@ -39,7 +39,10 @@ StallDetector::Mark StallDetector::mark_of(const pb::Job& job) {
           progress.solved_rhs_count(),
           progress.result_waits(),
           progress.triangular_solves(),
-          job.attempts().empty() ? 0 : job.attempts().rbegin()->skeleton_rounds()};
+          job.attempts().empty() ? 0 : job.attempts().rbegin()->skeleton_rounds(),
+          progress.early().strips(),
+          progress.early().tasks(),
+          progress.saved_replies_size()};
 }
 
 // It doubles, so that a phase that is only slow gets to its end.

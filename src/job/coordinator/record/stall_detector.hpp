@@ -21,8 +21,9 @@ class StallDetector {
   bool pause_if_hopeless(const pb::Job& job, const Error& failure, bool isolated);
 
  private:
-  // Attempts, step, arithmetic, solved right-hand sides, waits to store x, triangular solves.
-  using Mark = std::tuple<int, Index, double, Index, Index, Index, Index>;
+  // Attempts, step, arithmetic, solved right-hand sides, waits to store x, triangular solves, skeleton
+  // rounds, strips, skeleton tasks, saved replies.
+  using Mark = std::tuple<int, Index, double, Index, Index, Index, Index, Index, Index, int>;
 
   // Since the job last got further than it had ever been.
   struct Standstill {

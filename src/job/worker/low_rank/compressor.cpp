@@ -161,6 +161,7 @@ std::optional<Index> Compressor::compress_from_model(Index strip, Purpose purpos
   const std::shared_ptr<const Analysis> analysis = factors_.analysis;
   const Index height = analysis->tiling.width(strip);
   const auto turn = working_.acquire();
+  factors_.let_go.wait([this] { return !factors_.is_held_back; });
   claim_room(kWholeTilesPerStrip * height * height * entry_bytes(rows_.shape().dtype), strip, purpose);
   auto made = model_.compress(*analysis, strip, accuracy_of(factors_.attempt),
                               purpose == Purpose::rough_if_it_compresses);
@@ -221,6 +222,7 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
   round.set_fetching_s((now() - began).count());
   for (const Buffer& row : gathering.rows) round.set_bytes(round.bytes() + row.size());
   const auto turn = working_.acquire();
+  factors_.let_go.wait([this] { return !factors_.is_held_back; });
   if (gathering.worked.empty()) {
     offload(Lane::compute, [&] {
       compressor.begin_round(std::exchange(gathering.rows, {}));

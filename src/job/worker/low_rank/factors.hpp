@@ -77,6 +77,9 @@ struct Factors final : HeldFactors {
   bool solved = false;       // with these factors, of which only the slabs remain
   // Of its worker: drops some ended job's factors, if there are any; and whether other jobs are running.
   std::function<bool()> drop_a_cache = [] { return false; }, has_neighbours = [] { return false; };
+  // While the store catches up, no round of a strip and no skeleton task begins.
+  bool is_held_back = false;
+  Signal let_go;
   enum class Shortage { none, crowded, own } shortage = Shortage::none;
 
  private:

@@ -16,7 +16,6 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
                    {services.rpc, {plan.worker_group().begin(), plan.worker_group().end()}, plan.self()},
                    *factors, {plan.matrix_bucket(), plan.n(), plan.rows_per_part(), plan.attempt().dtype()},
                    plan.source(), decode(plan.parts())),
-      job_id_(plan.job_id()),
       factors_(std::move(factors)),
       timeline_(timeline),
       idle_buffers_(keep_idle_buffers(idle_buffers_of_job(services.directory.self().memory))),
@@ -33,6 +32,7 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());
   factors_->shortage = Factors::Shortage::none;
+  factors_->is_held_back = false;
   if (plan.attempt().reused_factors()) input().read_ahead();  // or else the compression reads them
 }
 
@@ -138,6 +138,11 @@ Buffer Session::group_factors(Index number) {
 }
 
 pb::Blob Session::save(const wire::SaveGroup& request) {
+  if (request.has_merge()) {
+    const TaskId task = need_in(request.merge()).task;
+    const pb::Blob blob = save_blob(services_.store, job_id_, task.group, host().held_results(task), peers_);
+    return probe("rounds.saved_merge"), blob;
+  }
   const Index number = request.group();
   const Buffer bytes = request.whole_outcome() ? host().outcome(number) : group_factors(number);
   const pb::Blob blob = save_blob(services_.store, job_id_, number, bytes, peers_);
@@ -285,6 +290,8 @@ Buffer Session::fine_tiles(const wire::GetFineTiles& request) {
 wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
   wire::PollReply poll_reply;
   peers_.set_lost({request.lost().begin(), request.lost().end()});
+  if (std::exchange(factors_->is_held_back, request.factor_below() == kHoldEarlyWork))
+    factors_->let_go.notify();
   // A large worker group is polled seconds apart, and a short factorisation would end within that.
   const Instant due = now() + interval;
   if (started_.wait_for(interval, [this] { return member_.has_value(); }))

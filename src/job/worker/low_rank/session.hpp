@@ -63,7 +63,6 @@ class Session final : public EpochSession {
   DistributedFactors finished_factors(const History& history);
   TeamMember::FetchTiles begin_ring(const wire::StartTeam& plan);
 
-  const std::string job_id_;
   const std::shared_ptr<Factors> factors_;
   Timeline& timeline_;
   const std::shared_ptr<void> idle_buffers_;

@@ -92,7 +92,7 @@ void TaskHost::add_link(Index number, const Buffer& link) {
 void TaskHost::begin_next_matrix(Index level) {
   for (const auto& [kind, of] : {std::pair(Kind::remainder, level - 1), std::pair(Kind::strip, level)}) {
     for (Index group = 0; group < plan().blocks(of); ++group) {
-      if (is_ready_host({of, group})) begin({kind, of, group});
+      if (is_ready_host({of, group}) && !saved_merge({kind, of, group})) begin({kind, of, group});
     }
   }
 }
@@ -297,6 +297,7 @@ Results TaskHost::await(const Need& need) {
 
 Results TaskHost::run(TaskId task) {
   if (task.kind == Kind::elimination) return eliminate(task);
+  if (auto restored = restore_merge(task)) return std::move(*restored);
   if (task.kind == Kind::remainder) return remainder(task);
   if (task.kind == Kind::strip) return merge_strip(task);
   const bool has_tiles = task.kind == Kind::row || task.kind == Kind::column;
@@ -327,7 +328,13 @@ Buffer TaskHost::outcome(Index number) {
   changed_.wait([&] { return number < plan().groups() || plan().root(); });
   const Need need{factors_of(plan().group_at(number)).task, {kFirstPiece}};
   await(need);
-  const Results items = held_.results.at(need.task);
+  return held_results(need.task);
+}
+
+Buffer TaskHost::held_results(TaskId task) {
+  if (!held_.results.contains(task))
+    throw Failure(error(Code::not_found, "{} has not run that task", peers_[peers_.self()].name()));
+  const Results items = held_.results.at(task);
   Buffer joined;
   offload(Lane::io, [&] { joined = join_buffers(items); });
   return joined;
@@ -344,6 +351,24 @@ std::optional<Results> TaskHost::restore_outcome(TaskId task) {
   probe("rounds.restored_outcome");
   return split_buffers(bytes.value(),
                        kFirstPiece + 1 + std::ssize(plan().level(task.level).neighbours[task.group]));
+}
+
+const pb::Blob* TaskHost::saved_merge(TaskId task) const {
+  if (task.kind != Kind::remainder && task.kind != Kind::strip) return nullptr;
+  const auto [basis, number] = name_of_merge(plan(), task);
+  return find_saved(start_.saved_merges(), basis, number);
+}
+
+// It takes the room of the closed level: those that wait for it hold the next one's.
+std::optional<Results> TaskHost::restore_merge(TaskId task) {
+  const pb::Blob* const saved = saved_merge(task);
+  if (!saved) return std::nullopt;
+  const Index next = links_for(task) - 1;
+  const auto room = await_room_to_gather(next - 1, 1);
+  const auto bytes = services_.store.get_blob(*saved);
+  if (!bytes) return std::nullopt;
+  probe("rounds.restored_merge");
+  return split_buffers(bytes.value(), plan().blocks(next));
 }
 
 Results TaskHost::eliminate(TaskId task) {
@@ -421,6 +446,7 @@ void TaskHost::compute(TaskId task, std::string_view name, const std::function<v
   --free_threads_;
   changed_.notify();
   const std::shared_ptr<void> give_back(nullptr, [this](void*) { ++free_threads_, changed_.notify(); });
+  factors_.let_go.wait([this] { return !factors_.is_held_back; });
   const double start_s = timeline_.clock_s();
   offload(Lane::compute, work);
   timeline_.add(wire::Span::COMPUTE, name, task.level, start_s);

@@ -31,6 +31,8 @@ class TaskHost {
 
   // All the results of a group's elimination, joined.
   Buffer outcome(Index number);
+  // Those of any task. Throws not_found unless it has run here.
+  Buffer held_results(TaskId task);
   // A later level is a chain of tasks on a few hosts, for which all others wait. This returns once that chain
   // is not about to pass through this worker, or has taken long.
   void let_chain_pass();
@@ -57,6 +59,8 @@ class TaskHost {
   Bytes block_bytes(Index level) const;
   Semaphore::Permit await_room_to_gather(Index level, Index blocks);
   std::optional<Results> restore_outcome(TaskId task);
+  const pb::Blob* saved_merge(TaskId task) const;
+  std::optional<Results> restore_merge(TaskId task);
   Results eliminate(TaskId task);
   Results remainder(TaskId task);
   Results merge_strip(TaskId task);

@@ -15,7 +15,8 @@ EpochSession::EpochSession(const Services& services, JobLog log, Peers peers, He
                            matrix::Shape shape, const wire::MatrixPlan& source,
                            std::vector<matrix::Part> parts)
     : services_(services),
-      log_(std::move(log)),
+      job_id_(log.job),
+      log_{job_id_, log.epoch},
       peers_(std::move(peers)),
       factors_(factors),
       input_(services, peers_, epoch(),

@@ -15,7 +15,9 @@ class EpochSession {
  public:
   virtual ~EpochSession() = default;
 
+  const std::string& job_id() const { return job_id_; }
   Epoch epoch() const { return log_.epoch; }
+  WorkerId self() const { return peers_.self(); }
   const HeldFactors& factors() const { return factors_; }
   InputReader& input() { return input_; }
 
@@ -42,6 +44,7 @@ class EpochSession {
   virtual void on_loss(WorkerId) {}
 
   const Services& services_;
+  const std::string job_id_;  // the plan that brought it may be gone
   const JobLog log_;
   Peers peers_;
 

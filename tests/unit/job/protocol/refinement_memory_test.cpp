@@ -74,5 +74,28 @@ TEST_F(Batches, WideOnesOfSeveralJobsTakeTurnsAndASmallOneWaitsForNone) {
   });
 }
 
+TEST_F(Batches, WhoseVerdictsMakeWidePassesTakeTurnsHoweverNarrowTheyAre) {
+  job.set_n(20'000), job.set_rhs_count(1);
+  const auto most_at_once = [&](Index columns) {
+    Index at_once = 0, most = 0;
+    for_each_index(8, 8, [&](Index) {
+      numeric::RemoteSystem<double> system{};
+      system.multiply = [&](numeric::View<const double>, numeric::Summation) {
+        most = std::max(most, ++at_once);
+        return sleep_for(Seconds(1)), --at_once, numeric::Products<double>();
+      };
+      const auto grant = memory.acquire(job, attempt, 1);
+      memory.keep_within(grant, 1, system);
+      for (int pass = 0; pass < 2; ++pass)
+        system.multiply({nullptr, job.n(), columns, job.n()}, numeric::Summation::working);
+    }).value();
+    return most;
+  };
+  world.run([&] {
+    EXPECT_EQ(most_at_once(4), 8);
+    EXPECT_EQ(most_at_once(97), 1);
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::job

@@ -115,6 +115,35 @@ TEST_P(CompressionFaults, AHolderWhoseOrdersFailedIsOrderedAgain) {
   });
 }
 
+// The question to the holder without an order stays open, so the other holder is not asked again.
+TEST_P(CompressionFaults, NobodyWaitsForEverForAHolderWhoseOrderFailed) {
+  cluster.run([&] {
+    cluster.upload(witness, system).value();
+    std::optional<std::pair<Address, Index>> unordered;
+    std::set<Address> refused;
+    cluster.world.links().set_filter([&](const Address& from, const Address& to, Packet& packet) {
+      const auto is = [&]<class Request>(Request& request) {
+        constexpr std::size_t kEnvelopeSize = 17;
+        const std::uint64_t kind = message_kind<Request>();
+        return packet.header.size() >= kEnvelopeSize &&
+               std::memcmp(&packet.header[1], &kind, sizeof kind) == 0 &&
+               request.ParseFromString(packet.header.substr(kEnvelopeSize));
+      };
+      if (job::wire::MakeStrip order; !unordered && from != to && is(order) && order.has_twin())
+        unordered = {to, order.strip()}, packet.header[1] ^= 1;
+      if (job::wire::GetStripTiles wanted; unordered && to != unordered->first && is(wanted) &&
+                                           wanted.strips(0) == unordered->second &&
+                                           refused.insert(from).second)
+        packet.header[1] ^= 1;
+      return true;
+    });
+    cluster.commit(witness, system).value();
+    EXPECT_TRUE(world::eventually([&] { return job().state() == pb::SOLVED; }, Seconds(60)));
+    EXPECT_FALSE(refused.empty());
+    cluster.world.links().set_filter({});
+  });
+}
+
 TEST_P(CompressionFaults, ASlowCompressorIsRelieved) {
   cluster.run([&] {
     world::Node& victim = await_compressor();

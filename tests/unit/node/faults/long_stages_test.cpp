@@ -1,0 +1,185 @@
+// What a fault costs a job whose ordering, merging or single batch takes far longer than its budget.
+#include "control/etcd/keys.hpp"
+#include "core/probe.hpp"
+#include "farsolve/control.pb.h"
+#include "job/worker/session/held_factors.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using world::eventually;
+
+constexpr double kBudgetS = 20;
+
+class LongStage : public testing::Test {
+ protected:
+  LongStage() { cluster.settings.max_lost_work_s = kBudgetS; }
+
+  pb::Job job() {
+    return control::decode<pb::JobRecord>(cluster.etcd.entries(control::kJobs.all())[0]).job();
+  }
+
+  void submit(pb::Method method, Index n, const std::string& example, Seconds work_time) {
+    System system("job", n, 1, example);
+    system.submission.options = options;
+    system.submission.options.set_method(method);
+    system.submission.options.set_panel_width(16);
+    cluster.upload("a1", system).value();
+    set_work_time(work_time);
+    cluster.commit("a1", system).value();
+  }
+
+  void set_work_time(Seconds time) { cluster.world.conditions().work_time = time; }
+
+  void run_until(const std::function<bool(const pb::Job&)>& is_due) {
+    for (; !is_due(job()); sleep_for(Seconds(0.05))) ASSERT_FALSE(control::has_ended(job().state()));
+  }
+
+  void refine_for_two_budgets(pb::Method method) {
+    submit(method, 320, "dam", Seconds(0.02));
+    run_until([](const pb::Job& job) { return job.progress().phase() == "refining"; });
+    set_work_time(Seconds(1));
+    run_until([](const pb::Job& job) { return job.timing().refine_s() > 2 * kBudgetS; });
+  }
+
+  void crash_and_finish(const std::set<std::string>& victims) {
+    for (const std::string& name : victims) cluster.world.node(name).crash();
+    set_work_time(Seconds(0.001));
+    ASSERT_TRUE(eventually([&] { return job().state() == pb::SOLVED; }));
+    EXPECT_EQ(job().attempts_size(), 1);
+    EXPECT_FALSE(job().recoveries().empty());
+  }
+
+  double lost_s() {
+    double sum = 0;
+    for (const pb::Job ended = job(); const pb::Recovery& one : ended.recoveries()) sum += one.lost_work_s();
+    return sum;
+  }
+
+  std::vector<store::Holding> saved_replies() {
+    const auto list = [](Worker& worker) {
+      return worker.store().inventory(bucket_name("replies", "job"), store::Redundancy::full, store::Pin::no);
+    };
+    return cluster.at(cluster.world.node("a1").up() ? "a1" : "b1", list).value();
+  }
+
+  Index counted(const std::string& path) { return probe_counts()[path] - before[path]; }
+
+  Cluster cluster{1};
+  pb::JobOptions options;
+  std::map<std::string, std::int64_t> before = probe_counts();
+};
+
+class LongBatch : public LongStage, public testing::WithParamInterface<std::tuple<pb::Method, bool>> {};
+INSTANTIATE_TEST_SUITE_P(ByMethodAndTransposition, LongBatch,
+                         testing::Combine(testing::Values(pb::DENSE, pb::LOW_RANK), testing::Bool()));
+
+TEST_P(LongBatch, GoesOnUnderTheNextCoordinatorAndLeavesNothingOnTheDisks) {
+  options.set_transpose(std::get<1>(GetParam()));
+  cluster.settings.fine_copy = 2;
+  cluster.run([&] {
+    refine_for_two_budgets(std::get<0>(GetParam()));
+    crash_and_finish({job().coordinator()});
+    EXPECT_LT(lost_s(), kBudgetS);
+    EXPECT_GT(counted("solve.restored_replies"), 0);
+    EXPECT_EQ(counted("solve.saved_replies_were_not_asked_for"), 0);
+    EXPECT_TRUE(eventually([&] { return sleep_for(Seconds(5)), saved_replies().empty(); }));
+  });
+}
+
+TEST_F(LongStage, RepliesThatTheStoreHasLostAreAskedForAgainAndReportedAsLost) {
+  cluster.run([&] {
+    refine_for_two_budgets(pb::DENSE);
+    for (const store::Holding& block : saved_replies())
+      cluster.at("a1", [&](Worker& worker) { return worker.store().erase(block.id), Status(); }).value();
+    sleep_for(Seconds(2));
+    crash_and_finish({job().coordinator()});
+    EXPECT_GT(counted("solve.saved_replies_were_lost"), 0);
+    EXPECT_GT(lost_s(), kBudgetS);
+  });
+}
+
+TEST_F(LongStage, AShortOneSavesNothing) {
+  cluster.settings.max_lost_work_s = 600;
+  cluster.run([&] {
+    submit(pb::LOW_RANK, 320, "dam", Seconds(0.001));
+    cluster.result("a1", "job").value();
+    EXPECT_EQ(counted("solve.saved_replies"), 0);
+  });
+}
+
+TEST_F(LongStage, AnOrderingGoesOnUnderTheNextCoordinator) {
+  options.set_transpose(true);  // which takes more passes
+  cluster.run([&] {
+    submit(pb::LOW_RANK, 640, "dam", Seconds(1.5));
+    run_until([](const pb::Job& job) { return job.progress().saved_replies_size() >= 2; });
+    ASSERT_EQ(job().progress().activity(), "ordering the unknowns");
+    const double ordered_s = job().progress().early().ordering_s();
+    crash_and_finish({job().coordinator()});
+    EXPECT_LT(lost_s(), ordered_s);
+    EXPECT_GE(counted("solve.restored_replies"), 2);
+    EXPECT_EQ(counted("solve.saved_replies_were_not_asked_for"), 0);
+  });
+}
+
+TEST_F(LongStage, TheMergingOfALevelIsSavedAndNotDoneAgain) {
+  cluster.settings.skeleton_from_n = 1;
+  cluster.settings.twins = 0;
+  cluster.run([&] {
+    submit(pb::LOW_RANK, 1200, "parter", Seconds(0.2));
+    run_until([](const pb::Job& job) { return job.progress().phase() == "factoring"; });
+    set_work_time(Seconds(1));
+    run_until([&](const pb::Job&) { return counted("rounds.saved_merge") >= 20; });
+    sleep_for(Seconds(1));
+    crash_and_finish({job().coordinator(), "b2", "c2"});
+    EXPECT_GT(counted("rounds.restored_merge"), 0);
+    EXPECT_EQ(counted("rounds.twins_disagreed"), 0);
+  });
+}
+
+TEST_F(LongStage, CompressingWaitsForASlowStore) {
+  cluster.settings.twins = 0;
+  cluster.run([&] {
+    submit(pb::LOW_RANK, 1200, "dam", Seconds(0.2));
+    run_until([](const pb::Job& job) { return job.progress().activity() == "compressing the matrix"; });
+    cluster.world.conditions().sync_time = Seconds(3);
+    run_until([](const pb::Job& job) { return job.progress().early().strips() >= 66; });
+    cluster.world.conditions().sync_time = world::Conditions().sync_time;
+    for (world::Node& node : cluster.world.nodes()) node.lose_power();
+    for (world::Node& node : cluster.world.nodes()) node.restart();
+    crash_and_finish({});
+    EXPECT_LT(lost_s(), kBudgetS);
+  });
+}
+
+// As when other jobs have taken the memory since the rounds began.
+TEST_F(LongStage, RoundsThatRunShortOfMemoryStopAndAreTakenUpLater) {
+  cluster.settings.skeleton_from_n = 1;
+  cluster.run([&] {
+    submit(pb::LOW_RANK, 1200, "parter", Seconds(0.5));
+    run_until([](const pb::Job& job) { return job.progress().early().tasks() > 0; });
+    const auto starve = [](const job::HeldFactors& factors, Epoch) {
+      const_cast<job::HeldFactors&>(factors).others_bytes = kGiB;
+    };
+    cluster.at("b2", [&](Worker& worker) { return worker.solver().inspect(starve), Status(); }).value();
+    EXPECT_TRUE(eventually([&] { return control::is_paused(job()); }, Seconds(30)));
+    EXPECT_TRUE(job().reason().find("taken the memory of b2") != std::string::npos) << job().reason();
+    set_work_time(Seconds(0.001));
+    EXPECT_TRUE(eventually([&] { return job().state() == pb::SOLVED; }, Seconds(300)));
+  });
+}
+
+TEST_F(LongStage, CompressingIsNoStallWhileStripsAreMade) {
+  cluster.settings.stall_timeout_s = 25;
+  cluster.settings.max_lost_work_s = 600;
+  cluster.run([&] {
+    submit(pb::LOW_RANK, 1200, "dam", Seconds(0.1));
+    run_until([](const pb::Job& job) { return job.progress().phase() == "factoring"; });
+    ASSERT_GT(job().timing().load_s(), 1.5 * cluster.settings.stall_timeout_s);
+    EXPECT_EQ(job().stalls(), 0);
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
