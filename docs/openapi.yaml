@@ -235,7 +235,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Stops the job and drops its data and result. The id can never be used again.
-      parameters: [{$ref: "#/components/parameters/created_at_s"}]
+      parameters: [{$ref: "#/components/parameters/created_at_s"}, {$ref: "#/components/parameters/of_group"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -475,7 +475,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
       summary: Stops the job. One that has ended already stays as it is.
-      parameters: [{$ref: "#/components/parameters/created_at_s"}]
+      parameters: [{$ref: "#/components/parameters/created_at_s"}, {$ref: "#/components/parameters/of_group"}]
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
@@ -726,6 +726,7 @@ components:
         request that a frozen worker carries out late cannot hit a later job with the same id.
         Once a request without it has found no job, the others without it for that id are refused, with conflict.
       schema: {type: number, minimum: 0}
+    of_group: {name: group, in: query, description: "A job that is not in its owner's group of this name is left alone, with not_found.", schema: {type: string}}
     version:
       name: version
       in: query

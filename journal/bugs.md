@@ -427,3 +427,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2254 [An x without room held its matrix, and compressing counted as a stall](2254-an-x-without-room-held-its-matrix.md)
 - 2255 [A session kept a view of its plan](2255-a-session-kept-a-view-of-its-plan.md)
 - 2256 [Three tests of jobs had been weakened](2256-three-tests-of-jobs-had-been-weakened.md)
+- 2210 [Ending a group took a job of another](2210-ending-a-group-took-a-job-of-another.md)

@@ -1,6 +1,7 @@
 #include "client/groups.hpp"
 
 #include "client/rows/parallel.hpp"
+#include "core/api/job_id.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -70,10 +71,14 @@ Json end_group(Failover& cluster, const std::string& group,
   }
   std::vector<Result<Json>> replies(ids.size(), Json());
   // The last first, or the queue would start each job just before its turn here.
-  in_parallel(std::ssize(ids), kEndedAtOnce,
-              [&](Index k) { replies.rbegin()[k] = how(cluster, ids.rbegin()[k]); });
+  in_parallel(std::ssize(ids), kEndedAtOnce, [&](Index k) {
+    replies.rbegin()[k] = end_in_group(cluster, ids.rbegin()[k], own_id(group), how == erase);
+  });
   Json by_id = Json::object();
-  for (std::size_t k = 0; k < ids.size(); ++k) by_id[ids[k]] = replies[k].value();
+  for (std::size_t k = 0; k < ids.size(); ++k) {
+    // Since the list, an upload may have expired, or other numbers may have taken its id.
+    if (replies[k] || replies[k].error().code != Code::not_found) by_id[ids[k]] = replies[k].value();
+  }
   return by_id;
 }
 

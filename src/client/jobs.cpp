@@ -18,13 +18,14 @@ constexpr int kTriesToName = 3;
 constexpr int kMostOvertakings = 100;
 
 // With no job to name, the request changes nothing, and gets the refusal that is due.
-Result<Json> end_job(Failover& cluster, const std::string& id, const char* method, const char* suffix) {
+Result<Json> end_job(Failover& cluster, const std::string& id, const char* method, const char* suffix,
+                     const std::string& query = {}) {
   for (int tries = 1;; ++tries) {
     const auto seen = cluster.call({"GET", job_path(id) + "?identify=1"});
     if (!seen && seen.error().code == Code::unavailable) return seen;
     const double created_at_s = seen ? seen->value("created_at_s", 0.0) : 0;
-    auto reply =
-        cluster.call({method, fmt::format("{}{}?created_at_s={}", job_path(id), suffix, created_at_s)});
+    auto reply = cluster.call(
+        {method, fmt::format("{}{}?created_at_s={}{}", job_path(id), suffix, created_at_s, query)});
     if (reply || reply.error().code != Code::conflict || tries == kTriesToName) return reply;
   }
 }
@@ -84,6 +85,10 @@ Result<Json> cancel(Failover& cluster, const std::string& id) {
 }
 
 Result<Json> erase(Failover& cluster, const std::string& id) { return end_job(cluster, id, "DELETE", ""); }
+
+Result<Json> end_in_group(Failover& cluster, const std::string& id, const std::string& group, bool erases) {
+  return end_job(cluster, id, erases ? "DELETE" : "POST", erases ? "" : "/cancel", "&group=" + escape(group));
+}
 
 Result<Json> change(Failover& cluster, std::string_view kind, const std::string& name,
                     const Request& request) {

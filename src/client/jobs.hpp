@@ -30,6 +30,8 @@ Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds 
 // These name the job that they find, so a copy that a worker carries out late cannot hit a later one.
 Result<Json> cancel(Failover& cluster, const std::string& id);
 Result<Json> erase(Failover& cluster, const std::string& id);
+// One of those. Fails with not_found unless the job is in its owner's group of that name at that very moment.
+Result<Json> end_in_group(Failover& cluster, const std::string& id, const std::string& group, bool erases);
 
 // Sends a request that changes the shares of a "job", a "user" or a "worker", with the version that it finds.
 // So a copy that a worker carries out late cannot undo a later change. The target must have no query.

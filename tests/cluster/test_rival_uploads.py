@@ -1,6 +1,8 @@
 """Before the commit an id is bound to nothing. What belongs to an upload goes with it."""
 
+import copy
 import json
+import threading
 from hashlib import sha256
 from pathlib import Path
 
@@ -9,9 +11,10 @@ import numpy as np
 import pytest
 from by_hand import ByHand
 from common import TAKEN, UNAVAILABLE, NewCluster, new_id
+from tap import Tap
 
 import farsolve
-from farsolve_lab import Cluster, Running, System, wait_until
+from farsolve_lab import Cluster, Response, Running, System, wait_until
 
 N = 20
 A, B = np.random.default_rng(0).standard_normal((N, N)) + N * np.eye(N), np.ones(N)
@@ -137,6 +140,26 @@ def test_a_job_is_in_the_group_of_every_submission_that_succeeds(cluster: Cluste
     for job_id in loose, member:
         refusal = cluster.run("submit", system.a, system.b, id=job_id, group="other")
         assert refusal.code == TAKEN and "cannot join the group other" in refusal.stderr
+
+
+def test_ending_a_group_spares_an_id_that_has_gone_to_another_meanwhile(
+        cluster: Cluster, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    group, job_id, member, request = new_id(), new_id(), new_id(), cluster.request
+    for each in job_id, member:
+        ByHand(cluster, each, N, group=group)
+
+    def submit_after_the_list(method: str, target: str, body: bytes) -> Response:
+        reply = request(method, target, body)
+        if target.startswith("/v1/jobs?"):
+            cluster.submit(System.of(scratch, A, B), id=job_id, group=new_id())
+        return reply
+
+    with Tap(copy.copy(cluster), scratch) as tap:
+        monkeypatch.setattr(tap.cluster, "request", submit_after_the_list)
+        threading.Thread(target=tap.serve_forever, daemon=True).start()
+        tap.client.group(group).delete()
+        tap.shutdown()
+    assert [request("GET", f"/v1/jobs/{each}").status for each in (job_id, member)] == [200, 404]
 
 
 def test_a_load_case_that_is_refused_in_one_request_leaves_no_job(cluster: Cluster, scratch: Path) -> None:

@@ -138,7 +138,7 @@ void Clients::run_client_task(const ClientTask& client_task) {
       later_client_tasks_.back().patch = {};
       return run_client_task(later_client_tasks_.back());
     }
-    // The advice names the root of the chain. Once that is deleted, only a new id is left.
+    // The advice names the root of the chain. Once its id is spent, only a new id is left.
     if (!job && scenario_.defers_parity && scenario_.fault_level == FaultLevel::storm &&
         advises_sending_root(job.error())) {
       probe("client.sent_root_again");
@@ -146,12 +146,15 @@ void Clients::run_client_task(const ClientTask& client_task) {
         return job.error().message.find("submit job " + entry.first + " again") != std::string::npos;
       };
       const auto named = std::ranges::find_if(known_, is_named);
-      expect(named != known_.end() && named->second.acknowledged, "no client can follow this: {}",
-             job.error().message);
+      expect(named != known_.end(), "no client can follow this: {}", job.error().message);
+      if (!named->second.acknowledged) {
+        expect(named->second.may_be_spent(), "no client can follow this: {}", job.error().message);
+        return void(known_[client_task.id].was_refused = true);
+      }
       const ClientTask& root = *named->second.acknowledged;
       const auto again = submit(root);
       if (!again && again.error().code == Code::conflict) {
-        expect(named->second.may_be_deleted, "{} was asked for again, and refused: {}", root.id,
+        expect(named->second.may_be_spent(), "{} was asked for again, and refused: {}", root.id,
                again.error().message);
         return check_refusal(root, again.error());
       }
@@ -359,9 +362,7 @@ void Clients::check_refusal(const ClientTask& client_task, const Error& refusal)
   const bool evictable = refusal.code == Code::not_found && scenario_.fault_level == FaultLevel::storm;
   const Known& owner = known_[client_task.matrix_of];
   const bool never_stored = owner.was_refused && !owner.acknowledged && refusal.code == Code::not_found;
-  // One that was cancelled after its acknowledgement still lends its matrix.
-  const bool has_no_owner =
-      owner.may_be_deleted || (owner.may_be_cancelled && !owner.is_saved) || never_stored;
+  const bool has_no_owner = owner.may_be_spent() || never_stored;
   expect(!client_task.matrix_of.empty() && (has_no_owner || evictable), "{} was refused: {}", client_task.id,
          refusal.message);
   known_[client_task.id].was_refused = true;

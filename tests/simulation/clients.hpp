@@ -27,6 +27,9 @@ class Clients {
  private:
   // What all clients together know of an id.
   struct Known {
+    // One that is cancelled after its acknowledgement still lends its matrix, and takes it again.
+    bool may_be_spent() const { return may_be_deleted || (may_be_cancelled && !is_saved); }
+
     const ClientTask* acknowledged = nullptr;  // or answered, which binds the id just as well
     bool is_saved = false;                     // it has been shown as acknowledged
     bool may_be_cancelled = false;

@@ -38,22 +38,25 @@ class Misses {
 
 }  // namespace
 
-void end_meant_job(control::KeyValue& etcd, const HttpRequest& request, const std::string& id,
+void end_meant_job(control::JobTable& table, const HttpRequest& request, const std::string& id,
                    const std::function<void(const Intent&)>& end) {
-  if (request.query.contains("created_at_s"))
-    return end({request.check_client_waits,
-                parse_number<double>("created_at_s", parameter(request, "created_at_s"))});
-  const Misses misses(etcd, id);
-  const auto check = [&] {
+  const bool is_named = request.query.contains("created_at_s");
+  const Misses misses(table.etcd(), id);
+  Intent intent{[&] {
     request.check_client_waits();
-    if (!misses.has_it()) return;
+    // The write holds only if the job has not changed since a reading before this one.
+    if (request.query.contains("group") && table.get(id)->group() != parameter(request, "group"))
+      throw Failure(error(Code::not_found, "job {} is not in that group", request.path[2]));
+    if (is_named || !misses.has_it()) return;
     throw Failure(error(Code::conflict,
                         "a request like this one was made before job {} began, and this may be a late copy; "
                         "give it the job's created_at_s",
                         request.path[2]));
-  };
-  const Status ended = capture([&] { end({check}); });
-  if (!ended && ended.error().code == Code::not_found) misses.add_it();
+  }};
+  if (is_named)
+    intent.created_at_s = parse_number<double>("created_at_s", parameter(request, "created_at_s"));
+  const Status ended = capture([&] { end(intent); });
+  if (!is_named && !ended && ended.error().code == Code::not_found) misses.add_it();
   ended.value();
 }
 

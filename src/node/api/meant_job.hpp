@@ -8,8 +8,8 @@
 // it could mean another. Calls wait in a fiber, and throw Failure.
 namespace farsolve::node {
 
-// Runs `end`, which cancels or deletes the job.
-void end_meant_job(control::KeyValue& etcd, const HttpRequest& request, const std::string& id,
+// Runs `end`, which cancels or deletes the job. With `group`, one of another group is not_found.
+void end_meant_job(control::JobTable& table, const HttpRequest& request, const std::string& id,
                    const std::function<void(const Intent&)>& end);
 
 // A caller that names the input which it means is told nothing of another. Never waits.
