@@ -32,23 +32,6 @@ void take(const Entry& entry, SeenMatrix& matrix) {
   }
 }
 
-// Their keys.
-std::set<std::string> outlasted_uses(const std::string& id, const Matrix& matrix) {
-  constexpr Index kCachesKept = 64;
-  std::map<std::vector<std::uint64_t>, std::multimap<double, std::string, std::greater<>>> by_patches;
-  for (const auto& [job, use] : matrix.uses) {
-    if (use.phase() == pb::MatrixUse::DONE && use.caches() && !use.held())
-      by_patches[{use.patches().begin(), use.patches().end()}].emplace(use.since_s(), job);
-  }
-  std::set<std::string> keys;
-  for (const auto& [patches, latest_first] : by_patches) {
-    for (Index count = 0; const auto& [since_s, job] : latest_first) {
-      if (++count > kCachesKept && job != id) keys.insert(use_key(id, job));
-    }
-  }
-  return keys;
-}
-
 }  // namespace
 
 KeyRange keys_of_matrix(const std::string& id) { return KeyRange::under(key_of(id, "")); }
@@ -174,20 +157,6 @@ void MatrixTable::forget_spent_uses(const std::string& id, const Settings& setti
     }
     more = !forget.erasures.empty() && etcd_.commit(forget)->held;
   }
-}
-
-void MatrixTable::forget_outlasted_uses(const std::string& id, const Matrix& hint) {
-  if (outlasted_uses(id, hint).empty()) return;
-  const std::vector<Entry> entries = etcd_.commit({.reads = {{keys_of_matrix(id)}}})->reads[0];
-  const std::set<std::string> keys = outlasted_uses(id, matrix_in(entries));
-  Transaction forget;
-  for (const Entry& entry : entries) {
-    if (!keys.contains(entry.key)) continue;
-    forget.conditions.push_back({entry.key, entry.modified});
-    forget.erasures.push_back(KeyRange::only(entry.key));
-    if (forget.erasures.size() == kErasuresAtOnce) etcd_.commit(std::exchange(forget, {})).value();
-  }
-  if (!forget.erasures.empty()) etcd_.commit(forget).value();
 }
 
 void MatrixTable::forget_if_unused(const std::string& id) {

@@ -62,8 +62,6 @@ class MatrixTable {
   void record_look_at_patch(const std::string& id, std::uint64_t patch, bool has_gaps);
   // Every job of every sweep leaves one on its model.
   void forget_spent_uses(const std::string& id, const Settings& settings);
-  // Every load case leaves one on its matrix, and every job reads them all.
-  void forget_outlasted_uses(const std::string& id, const Matrix& hint);
   void forget_if_unused(const std::string& id);
 
  private:
