@@ -136,3 +136,20 @@ def test_clocks_that_are_hours_apart_harm_neither_jobs_nor_their_figures(trial: 
     assert trial.cluster.status("running")["recoveries"]
     for job_id in ("running", "queued1", "queued2", "uploading"):
         check_seconds(trial.cluster.status(job_id), time.monotonic() - began)
+
+
+@pytest.mark.parametrize("hours", [-0.5, 5])  # any slower, and no certificate is valid yet
+def test_one_wrong_clock_among_a_bare_majority_begins_no_pin(new_cluster: NewCluster, example: Example,
+                                                             hours: float) -> None:
+    cluster, system = new_cluster(workers=5), example("random", 50)
+    back = cluster.workers()[1:4]
+    cluster.solve(system)
+    cluster.kill(*cluster.workers())
+    cluster.wipe(*cluster.voters())
+    preload(cluster, back[0], FAKETIME, FAKETIME=f"{hours * HOUR_S:+.0f}", FAKETIME_DONT_FAKE_MONOTONIC=1)
+    cluster.restart(*cluster.voters(), *back[1:])
+    for worker in back:
+        wait_until_it_serves(cluster, worker)
+    for seed, worker in enumerate(reversed(back), 2):
+        matrix = cluster.solve(example("random", 50, seed), keep="1h", via=worker)["matrix"]
+        assert matrix["kept_until_s"] == pytest.approx(time.time() + HOUR_S, abs=600)

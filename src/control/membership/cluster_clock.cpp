@@ -17,6 +17,7 @@ namespace {
 constexpr double kToleranceS = 2;
 // Longer than from one keep_steady() to the next. A jump in between can end nothing sooner than by this.
 constexpr double kVouchedAheadS = 5;
+constexpr double kOldestBeatS = 10;  // of a coordinator that lives
 constexpr Index kAskedAtOnce = 256;
 
 double last_confirmed_in(const Entry& entry) {
@@ -89,7 +90,7 @@ void ClusterClock::consult(const std::vector<Member>& workers) {
   std::ranges::sort(leads_s);
   const Index half = ceil_div(all, Index(2));
   const double least_s = leads_s[half - 1], most_s = leads_s.end()[-half];
-  if (least_s > most_s + kToleranceS) return;  // the absent workers decide
+  if (least_s > most_s + kToleranceS) return guess_by(leads_s);  // the absent workers decide
   keep_steady();
   const double time_s = runtime_.cluster_time_s(), lead_s = lead_of(time_s);
   const double step_s = std::min(std::max(lead_s, least_s), most_s) - lead_s;
@@ -105,6 +106,16 @@ void ClusterClock::consult(const std::vector<Member>& workers) {
     adopt(time_s + step_s);
   }
   confirm();
+}
+
+// The cluster serves meanwhile, and begins pins. Of two middle clocks, the later cannot shorten one.
+void ClusterClock::guess_by(const std::vector<double>& sorted_leads_s) {
+  if (is_confirmed_) return;
+  has_guessed_by_others_ = true;
+  keep_steady();
+  const double time_s = runtime_.cluster_time_s();
+  const double step_s = sorted_leads_s[sorted_leads_s.size() / 2] - lead_of(time_s);
+  if (std::abs(step_s) > kToleranceS) set_time(std::max(time_s + step_s, last_confirmed_s_));
 }
 
 std::string ClusterClock::stamp() {
@@ -125,6 +136,7 @@ void ClusterClock::inherit(const Entry& own_beat) {
 void ClusterClock::guess_after(const Entry& beat) {
   if (is_confirmed_ || last_confirmed_in(beat) == 0) return;
   last_confirmed_s_ = last_confirmed_in(beat);
+  if (has_guessed_by_others_) return;
   const double own_s = runtime_.unix_time_s(), corrected_s = own_s + inherited_s_;
   const auto is_possible = [&](double time_s) { return time_s >= last_confirmed_s_ - 2 * kToleranceS; };
   const auto [early_s, late_s] = std::minmax(own_s, corrected_s);
@@ -137,6 +149,8 @@ void ClusterClock::follow(const Entry& coordinators_beat, Instant asked_at, bool
       std::exchange(last_look_, Look{coordinators_beat.key, coordinators_beat.modified, asked_at, hint});
   const auto beat = decode<pb::Heartbeat>(coordinators_beat);
   if (!hint) guess_after(coordinators_beat);
+  is_disputed_ =
+      beat.is_unconfirmed() && std::abs(beat.cluster_time_s() - runtime_.cluster_time_s()) > kOldestBeatS;
   if (beat.is_unconfirmed()) return void(in_doubt_ = false);
   const double stamped_s = beat.cluster_time_s();
   keep_steady();

@@ -16,7 +16,7 @@ namespace farsolve::control {
 // A time is *confirmed* if half of all workers' clocks are not behind it, and half are not ahead. So no
 // minority of clocks can confirm a wrong one. The coordinator finds such a time, and the others follow only
 // that. It then runs on steadily, whatever a machine's clock does. Until a process has it, nothing expires
-// there.
+// there, and it goes by most of the live workers' clocks.
 class ClusterClock {
  public:
   ClusterClock(Runtime& runtime, Rpc& rpc);
@@ -25,7 +25,9 @@ class ClusterClock {
   void keep_steady();
   // Whether the time is confirmed, and this machine's clock shows it.
   bool is_settled() const;
-  // For the coordinator: asks the live workers for their clocks. Waits in a fiber.
+  // Whether this process and the coordinator have only guesses, which are far apart.
+  bool is_disputed() const { return is_disputed_ && !is_confirmed_; }
+  // For the coordinator, or in a dispute: asks the live workers for their clocks. Waits in a fiber.
   void consult(const std::vector<Member>& workers);
 
   // The value of this worker's next heartbeat.
@@ -49,6 +51,7 @@ class ClusterClock {
   double lead_of(double time_s) const { return time_s - Seconds(runtime_.now().time_since_epoch()).count(); }
   void set_time(double time_s);
   void guess_after(const Entry& beat);
+  void guess_by(const std::vector<double>& sorted_leads_s);
   void adopt(double time_s);
   void confirm();
 
@@ -56,7 +59,7 @@ class ClusterClock {
   Rpc& rpc_;
   double lead_s_;           // of this machine's clock
   double inherited_s_ = 0;  // the previous process's correction
-  bool is_confirmed_ = false;
+  bool is_confirmed_ = false, has_guessed_by_others_ = false, is_disputed_ = false;
   double last_confirmed_s_ = 0;  // by any process, as far as this one knows
   std::optional<Look> last_look_;
   bool in_doubt_ = false;

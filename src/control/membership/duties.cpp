@@ -79,7 +79,7 @@ void Membership::State::count_latecomers() {
 void Membership::State::compare_clocks() {
   const auto live = [&] { return std::ranges::count(registry.workers(), true, &Member::live); };
   for (;;) {
-    changed.wait([&] { return joined && role_.mine() && !clock_.is_settled(); });
+    changed.wait([&] { return joined && (role_.mine() ? !clock_.is_settled() : clock_.is_disputed()); });
     const Index asked = live();
     const bool is_roster_known = history.current() != 0 && !history.awaits_founding();
     if (is_roster_known) clock_.consult(registry.workers());
