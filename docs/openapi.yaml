@@ -978,6 +978,7 @@ components:
               created_at_s: {type: number, nullable: true}
               expires_at_s: {type: number, nullable: true}
               expired: {type: boolean}
+              suspended: {type: boolean, description: "By a recovery, until it is renewed or the workers are imported"}
     Users:
       type: object
       properties:

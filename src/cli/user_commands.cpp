@@ -59,9 +59,10 @@ std::string user_report(const Json& user) {
     const std::string life =
         expires.is_null() ? ""
                           : fmt::format("{} {}  ", token.at("expired") ? "EXPIRED" : "expires", utc(expires));
-    report +=
-        fmt::format("  token   {}  {}{}{}\n", token.at("id").get<std::string>(),
-                    created.is_null() ? "" : utc(created) + "  ", life, token.at("label").get<std::string>());
+    report += fmt::format("  token   {}  {}{}{}{}\n", token.at("id").get<std::string>(),
+                          created.is_null() ? "" : utc(created) + "  ", life,
+                          token.value("suspended", false) ? "SUSPENDED  " : "",
+                          token.at("label").get<std::string>());
   }
   return report;
 }

@@ -216,7 +216,7 @@ wire::Calibration latest_calibration(job::Services services, control::KeyValue& 
     if (std::abs(time_s - last.claimed_at_s()) < kLongestCalibrationS) continue;
     last.set_claimed_at_s(time_s);
     const control::Transaction claim{.conditions = {{kCalibrationKey, entry.modified}},
-                                     .puts = {{kCalibrationKey, last.SerializeAsString()}}};
+                                     .puts = {{kCalibrationKey, control::encode(last)}}};
     if (!etcd.commit(claim)->held) continue;
 
     if (const auto held = capture([&] { return Calibrator(services).calibrate(); })) {
@@ -227,7 +227,7 @@ wire::Calibration latest_calibration(job::Services services, control::KeyValue& 
       probe("diagnostics.calibration_failed");
     }
     last.clear_claimed_at_s();
-    etcd.commit({.puts = {{kCalibrationKey, last.SerializeAsString()}}}).value();
+    etcd.commit({.puts = {{kCalibrationKey, control::encode(last)}}}).value();
     return last;
   }
 }

@@ -152,7 +152,7 @@ void ClusterProfiler::write_corrections(control::Revision seen) {
   stored.set_worker_bytes_per_s(best_bytes_per_s_);
   etcd_
       .commit({.conditions = {{control::kCorrectionsKey, seen}},
-               .puts = {{control::kCorrectionsKey, stored.SerializeAsString()}}})
+               .puts = {{control::kCorrectionsKey, control::encode(stored)}}})
       .value();
 }
 

@@ -4,7 +4,6 @@ import json
 import shutil
 from pathlib import Path
 
-import pytest
 from common import TAKEN, Example, NewCluster
 from earlier_cluster import ARCHIVES, WORKERS, system_of
 from preloading import BUILT
@@ -58,11 +57,10 @@ def test_voters_that_cannot_learn_their_free_space_keep_the_checkpoint(new_clust
     cluster.finish("job", system)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk that is left knows of the revocation")
 def test_a_forced_recovery_revives_no_token(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=5)
     lost, survivors = cluster.workers()[:3], cluster.workers()[3:]
-    ann = cluster.add_user("ann")
+    ann, bob = cluster.add_user("ann"), cluster.add_user("bob")
     cluster.stop(*survivors)
     cluster.ask("user", "remove", "ann")
     cluster.kill(*lost)
@@ -71,3 +69,8 @@ def test_a_forced_recovery_revives_no_token(new_cluster: NewCluster) -> None:
     wait_until(lambda: cluster.run("recover", force=True, timeout=20).code == 0, "the recovery",
                timeout_s=180)
     assert ann.run("whoami", timeout=60).code == 5
+    assert "token renew bob" in bob.run("whoami", timeout=60).stderr
+    [token] = cluster.ask("token", "list", "bob")["tokens"]
+    assert token["suspended"]
+    cluster.ask("token", "renew", "bob", token["id"], expires="never")
+    assert bob.ask("whoami")["name"] == "bob"

@@ -1,6 +1,7 @@
-// Every kind of value in etcd, which keeps no checksums: each is changed just after a worker has written it.
+// Every kind of value in etcd, without its checksum: each is changed just after a worker has written it.
 #include <deque>
 
+#include "control/etcd/value_checksum.hpp"
 #include "tests/fuzz/support/story.hpp"
 #include "tests/fuzz/support/tamper.hpp"
 
@@ -16,7 +17,8 @@ void rewrite_victims(node::Cluster& cluster, Trigger& trigger) {
     Choices* choices =
         writer == rot.address() ? nullptr : trigger.sees(folder == "cluster" ? entry.key : folder);
     if (!choices) return;
-    pending.push_back({.puts = {{entry.key, tampered_message(entry.value, *choices)}}});
+    pending.push_back(
+        {.puts = {{entry.key, tampered_message(std::string(control::without_checksum(entry)), *choices)}}});
     chosen.notify();
   });
   const std::shared_ptr<void> stop_observing(nullptr, [&](void*) { cluster.etcd.on_write({}); });

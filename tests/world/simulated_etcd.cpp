@@ -47,8 +47,10 @@ class SimulatedEtcd::Transport final : public control::EtcdTransport {
     };
     if (!worker_.up()) return;
     etcd_.travel(worker_.address(), call.to, [&etcd = etcd_, &worker = worker_, call, reply] {
-      etcd.receive(etcd.world_.node(call.to), worker.address(), call, etcd.world_.now() + kRequestLife,
-                   reply);
+      etcd.in_turn(call.to, [&etcd, &worker, call, reply] {
+        etcd.receive(etcd.world_.node(call.to), worker.address(), call, etcd.world_.now() + kRequestLife,
+                     reply);
+      });
     });
   }
 
@@ -86,6 +88,14 @@ std::unique_ptr<control::EtcdTransport> SimulatedEtcd::transport(Node& node) {
 void SimulatedEtcd::travel(const Address& from, const Address& to, std::function<void()> arrive) {
   if (world_.links().reachable(from, to))
     world_.timeline().after(world_.links().latency(from, to), std::move(arrive));
+}
+
+void SimulatedEtcd::in_turn(const Address& voter, std::function<void()> serve) {
+  if (time_per_call_ == Seconds(0)) return serve();
+  Instant& busy_until = busy_until_[voter];
+  if (busy_until > world_.now() + kRequestLife) return;
+  busy_until = std::max(busy_until, world_.now()) + time_per_call_;
+  world_.timeline().after(busy_until - world_.now(), std::move(serve));
 }
 
 void SimulatedEtcd::receive(Node& voter, const Address& sender, const control::EtcdCall& call,

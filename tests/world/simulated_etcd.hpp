@@ -50,6 +50,8 @@ class SimulatedEtcd {
   void supervise();
   // As while a wiped voter is being replaced: it is down, and a majority of the others will do.
   void remove_member(Node& voter) { voter.crash(), --members_; }
+  // From now on each voter takes so long over a call, and takes them in the order of their arrival.
+  void set_time_per_call(Seconds time) { time_per_call_ = time; }
   Index calls() const { return calls_; }
   Index proposals() const { return proposals_; }  // the calls that go through the log
 
@@ -63,6 +65,7 @@ class SimulatedEtcd {
   using Reply = control::EtcdTransport::Done;
 
   void travel(const Address& from, const Address& to, std::function<void()> arrive);
+  void in_turn(const Address& voter, std::function<void()> serve);
   void receive(Node& voter, const Address& sender, const control::EtcdCall& call, Instant give_up_at,
                const Reply& reply);
   void propose(Node& voter, const Address& sender, const pb::etcd::Txn& transaction, const Reply& reply);
@@ -91,6 +94,8 @@ class SimulatedEtcd {
   };
   std::map<const Node*, Seat> seats_;                 // if they are supervised
   std::map<control::ClusterId, KeyHistory> earlier_;  // likewise
+  Seconds time_per_call_{};
+  std::map<Address, Instant> busy_until_;
   Index calls_ = 0, proposals_ = 0;
   Observer observer_;
 };

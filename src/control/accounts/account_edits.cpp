@@ -213,6 +213,7 @@ void renew_token(pb::Accounts& accounts, const std::string& name, const std::str
     throw Failure(error(Code::invalid,
                         "that token holds for longer already; to shorten that, add another and revoke it"));
   if (after_s > before_s) token->set_expires_at_s(expires_at_s);
+  token->clear_suspended();
 }
 
 void revoke_token(pb::Accounts& accounts, const std::string& name, const std::string& id) {

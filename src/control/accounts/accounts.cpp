@@ -18,6 +18,7 @@ constexpr char kFile[] = "control/accounts";
 constexpr Seconds kFollowInterval{1};
 constexpr Seconds kTimeoutWithWorker{3};
 constexpr Index kWorkersAtOnce = 64;
+constexpr Seconds kTimeToReachVoters{5};  // for a new process
 constexpr Index kVersionsPerGeneration = Index{1} << 32;
 // By all workers together, so that strangers' guesses cannot load the voters.
 constexpr double kReadingsPerSecond = 128;
@@ -44,18 +45,40 @@ std::map<Digest, Caller> callers_in(const pb::Accounts& accounts) {
   std::map<Digest, Caller> callers;
   for (const pb::User& user : accounts.users()) {
     for (const pb::Token& token : user.tokens())
-      callers[token.sha256()] = {user.name(), user.admin(), user.sends_models(), token.expires_at_s()};
+      callers[token.sha256()] = {user.name(), user.admin(), user.sends_models(), token.expires_at_s(),
+                                 token.suspended()};
   }
   return callers;
 }
 
-bool is_good(const std::optional<Caller>& caller) { return caller && !has_expired(caller->expires_at_s); }
+bool is_good(const std::optional<Caller>& caller) {
+  return caller && !caller->suspended && !has_expired(caller->expires_at_s);
+}
 
 Error expiry_of(const Caller& caller, const std::string& id) {
   return error(Code::unauthenticated,
                "the token expired on {:%F at %T} UTC; an admin can renew it with "
                "`farsolve token renew {} {} --expires 90d`",
                fmt::gmtime(std::time_t(caller.expires_at_s)), caller.name, id);
+}
+
+Error suspension_of(const Caller& caller, const std::string& id) {
+  return error(
+      Code::unauthenticated,
+      "the token is suspended, since workers that `recover` gave up may know that it was revoked; an admin "
+      "can import those, or confirm it with `farsolve token renew {} {} --expires never`",
+      caller.name, id);
+}
+
+// Without an operator's order the witnesses have served after the unheard left, and so know the tokens.
+void follow_doubt(pb::Accounts& accounts, const pb::Doubt& doubt) {
+  const bool is_new = doubt.since() > accounts.suspended_in() && !doubt.ordered_by().empty();
+  if (is_new) accounts.set_suspended_in(doubt.since());
+  for (pb::User& user : *accounts.mutable_users()) {
+    for (pb::Token& token : *user.mutable_tokens()) {
+      if (is_new || doubt.since() == 0) token.set_suspended(is_new && token.sha256() != doubt.ordered_by());
+    }
+  }
 }
 
 // The later copy counts, with the revocations of both.
@@ -73,6 +96,7 @@ Accounts::Accounts(Runtime& runtime, Rpc& rpc, Disk& disk, Membership& members, 
       members_(members),
       required_(config.settings.authenticate != 0),
       founding_token_(from_hex(config.admin_token_sha256).value()),
+      started_at_(runtime.now()),
       scope_(runtime) {
   pb::Accounts saved;
   if (const auto bytes = load_sealed(disk, kFile); !bytes || !saved.ParseFromString(bytes.value()))
@@ -118,6 +142,7 @@ Result<Caller> Accounts::authenticate(std::string_view token, Purpose purpose) {
     if (in_touch && generation != 0 &&
         (generation != read_in_ || members_.accounts_version() > accounts_.version()))
       catch_up().value();
+    if (read_in_ == 0 || generation == 0) hear_of_revocations();
     if (const auto caller = recognise(token); is_good(caller)) return *caller;
 
     // It may be new or renewed, or this worker's disk may be new.
@@ -126,7 +151,8 @@ Result<Caller> Accounts::authenticate(std::string_view token, Purpose purpose) {
     const auto caller = recognise(token);
     if (is_good(caller)) return *caller;
     members_.quorum().check().value();
-    if (caller) throw Failure(expiry_of(*caller, token_id(sha256(token))));
+    if (caller)
+      throw Failure((caller->suspended ? suspension_of : expiry_of)(*caller, token_id(sha256(token))));
     throw Failure(error(Code::unauthenticated, "the token is unknown, or has been revoked; ask an admin"));
   });
 }
@@ -153,6 +179,25 @@ std::optional<Caller> Accounts::recognise_without_generation(std::string_view to
   const std::map<Digest, Caller> callers = callers_in(latest_of_all_);
   const auto found = callers.find(sha256(token));
   return found == callers.end() ? std::nullopt : std::optional(found->second);
+}
+
+// For a worker that has not joined yet, or is kept out: its copy may be of any age. Revocations only grow, so
+// the word of any voter will do for them. The copy's version stays, and a later one takes its place.
+void Accounts::hear_of_revocations() {
+  const auto turn = comparing_.acquire();
+  if (asked_voters_at_ && now() - *asked_voters_at_ < kTimeoutWithWorker) return;
+  const auto ask = [&] { return members_.history().peek_unfenced({KeyRange::only(kAccountsKey)}); };
+  auto seen = ask();
+  while (!seen && now() - started_at_ < kTimeToReachVoters) sleep_for(kFollowInterval / 4), seen = ask();
+  asked_voters_at_ = now();
+  const auto listed = capture([&] { return decode<pb::Accounts>(seen->single(0)); });
+  if (!listed) return;
+  unlisted_revocations_ |= retire_too(accounts_, listed.value());
+  callers_ = callers_in(accounts_);
+  if (listed->version() <= accounts_.version()) return;
+  for (const auto& [digest, caller] : callers_in(listed.value())) {
+    if (caller.suspended) callers_[digest] = caller;
+  }
 }
 
 Status Accounts::catch_up() {
@@ -201,7 +246,9 @@ Names Accounts::restore(const Inheritance& inheritance) {
   // An import must undo nothing that an admin has done without it.
   if (latest.version() > 0) imported.set_version(0);
   merge(latest, imported);
-  if (latest.version() == 0) return {};
+  if (latest.version() == 0 && inheritance.doubt.ordered_by().empty()) return {};
+  if (inheritance.doubt.since() > latest.suspended_in()) add_founder(latest, founding_token_);
+  follow_doubt(latest, inheritance.doubt);
   std::erase_if(removed, [&](const std::string& name) { return complete_removal(latest, name); });
   latest.DiscardUnknownFields();
   latest.set_version(

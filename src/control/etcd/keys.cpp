@@ -2,18 +2,63 @@
 
 #include <google/protobuf/message.h>
 
+#include "control/etcd/value_checksum.hpp"
+
 namespace farsolve::control {
+namespace {
+
+// To protobuf it is field 2043, of eight bytes. It follows the stamp.
+constexpr std::string_view kChecksumTag = "\xd9\x7f";
+
+std::string checksum_field(std::string_view fields) {
+  const std::uint64_t sum = checksum(fields, kDataFormat);
+  return std::string(kChecksumTag).append(reinterpret_cast<const char*>(&sum), sizeof sum);
+}
+
+// A value, less its stamp.
+struct Sections {
+  std::string_view checksum, fields;
+};
+
+std::optional<Sections> sections_of(std::string_view value) {
+  const std::size_t stamp = stamped({}).size(), size = kChecksumTag.size() + sizeof(std::uint64_t);
+  if (value.size() < stamp + size || !value.substr(stamp).starts_with(kChecksumTag)) return std::nullopt;
+  return Sections{value.substr(stamp, size), value.substr(stamp + size)};
+}
+
+Error unreadable(const Entry& entry) {
+  return error(Code::corrupt, "The entry {} in etcd cannot be read.", entry.key);
+}
+
+}  // namespace
 
 std::string encode(const google::protobuf::Message& message) {
   const std::string bytes = message.SerializeAsString();
   const std::unique_ptr<google::protobuf::Message> copy(message.New());
-  if (parse_bounded(bytes, *copy)) return stamped(bytes);
+  if (parse_bounded(bytes, *copy)) return with_checksum(bytes);
   throw Failure(error(Code::invalid, "numbers must be at most {}, and text must be UTF-8", kLargestNumber));
 }
 
+// The checksum depends on the format. So one that holds under a later stamp shows damage to the stamp.
+bool is_damaged(const Entry& entry) {
+  const auto sections = sections_of(entry.value);
+  const Index format = format_of_record(entry.value);
+  if (!sections || format < kDataFormat) return false;
+  return (sections->checksum == checksum_field(sections->fields)) != (format == kDataFormat);
+}
+
+std::string with_checksum(std::string_view fields) { return stamped(checksum_field(fields).append(fields)); }
+
+std::string_view without_checksum(const Entry& entry) {
+  if (is_damaged(entry)) throw Failure(unreadable(entry));
+  const auto sections = sections_of(entry.value);
+  return sections && format_of_record(entry.value) == kDataFormat ? sections->fields
+                                                                  : std::string_view(entry.value);
+}
+
 void decode_into(google::protobuf::Message& message, const Entry& entry) {
-  if (!parse_bounded(unstamped(entry.value, entry.key).value(), message))
-    throw Failure(error(Code::corrupt, "The entry {} in etcd cannot be read.", entry.key));
+  if (!parse_bounded(unstamped(without_checksum(entry), entry.key).value(), message))
+    throw Failure(unreadable(entry));
 }
 
 }  // namespace farsolve::control

@@ -3,6 +3,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/etcd/pages.hpp"
+#include "control/etcd/value_checksum.hpp"
 #include "control/jobs/fair_queue.hpp"
 #include "control/jobs/job_table.hpp"
 #include "core/probe.hpp"
@@ -133,7 +134,7 @@ Result<pb::Job> JobTable::write_log(const std::string& id, Epoch epoch, Index se
     apply_in_epoch(draft, id, epoch, change);
     if (sequence > 0 && draft.guards[0].modified == 0)
       throw Failure(error(Code::fenced, "The voters have lost the end of the log of job {}.", id));
-    draft.also.puts = {{log_key(id, sequence), entry}};
+    draft.also.puts = {{log_key(id, sequence), with_checksum(entry)}};
     draft.also.erasures = {{log_key(id, sequence + 1), KeyRange::under(log_prefix(id)).end}};
   });
 }
@@ -141,9 +142,8 @@ Result<pb::Job> JobTable::write_log(const std::string& id, Epoch epoch, Index se
 Result<std::vector<std::string>> JobTable::read_log(const std::string& id, Epoch epoch) {
   return capture([&] {
     std::vector<std::string> log;
-    for (Entry& entry : read_in_pages(etcd_, KeyRange::under(log_prefix(id)), kLogEntriesPerPage)) {
-      log.push_back(std::move(entry.value));
-    }
+    for (const Entry& entry : read_in_pages(etcd_, KeyRange::under(log_prefix(id)), kLogEntriesPerPage))
+      log.emplace_back(without_checksum(entry));
     // An epoch never comes back: if it holds now, no other has written between the pages.
     update_in_epoch(id, epoch, {}).value();
     return log;

@@ -56,6 +56,7 @@ Status check_change(const pb::Job& before, const pb::Job& after) {
   if (has_ended(before.state())) {
     pb::Job allowed = before;
     *allowed.mutable_shared_with() = after.shared_with();
+    *allowed.mutable_suspended_readers() = after.suspended_readers();
     if (after.has_pin()) *allowed.mutable_pin() = after.pin();
     if (after.contested()) allowed.set_contested(true);
     if (after.recorded_state() == before.state()) allowed.set_recorded_state(before.state());
@@ -123,7 +124,7 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   *summary.mutable_claim() = listed_claim(*job);
   if (job->state() != pb::UPLOADING) *summary.mutable_outline() = outline_of(*job);
   const Folder& folder = job->state() == pb::UPLOADING ? kUploads : kQueue;
-  return Transaction::Put{folder.key(job->id()), summary.SerializeAsString()};
+  return Transaction::Put{folder.key(job->id()), encode(summary)};
 }
 
 // A job that has ended is in no queue, and yet the parity of a pin or a patch is still to take its room.
@@ -135,7 +136,7 @@ std::string owed_parity_of(const pb::Job& job) {
   summary.mutable_claim()->set_shared_bucket(job.matrix().bucket());
   summary.mutable_claim()->set_shared_size(job.claim().matrix_size() + job.claim().shared_size());
   summary.mutable_outline()->mutable_timing()->set_ended_at_s(job.timing().ended_at_s());
-  return summary.SerializeAsString();
+  return encode(summary);
 }
 
 Transaction::Put end_of_run(const pb::Job& job) {
@@ -145,7 +146,7 @@ Transaction::Put end_of_run(const pb::Job& job) {
   summary.mutable_outline()->mutable_matrix()->set_bucket(name_of_entries(job.matrix()));
   *summary.mutable_outline()->mutable_allocation() = job.allocation();
   summary.mutable_outline()->set_reserved_for(job.reserved_for());
-  return {kEnded.key(std::to_string(job.epoch())), summary.SerializeAsString()};
+  return {kEnded.key(std::to_string(job.epoch())), encode(summary)};
 }
 
 void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& after,

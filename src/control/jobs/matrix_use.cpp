@@ -82,8 +82,18 @@ void mend_use(KeyValue& etcd, const std::string& id, const std::string& job_id, 
             .reads = reads};
     if (!wanted && use.modified != 0) next.erasures.push_back(KeyRange::only(key));
     if (wanted && use.value != encode(*wanted)) put_use(id, job_id, *wanted, next);
-    if (wanted && record_by(job) && decode<pb::Matrix>(record).stored().bucket() != job.matrix().bucket())
-      next.puts.push_back({record_key(id), encode(*record_by(job))});
+    const auto listed = decode<pb::Matrix>(record);
+    if (wanted && record_by(job) && listed.stored().bucket() != job.matrix().bucket()) {
+      // An import brings a second upload of the id. Neither becomes whole by that.
+      const std::string evicted = eviction_key(id, upload_of(job.matrix()));
+      pb::Matrix own = *record_by(job);
+      if (record.modified != 0 &&
+          etcd.commit({.reads = {{KeyRange::only(evicted)}}})->single(0).modified != 0)
+        own.set_state(pb::Matrix::EVICTED);
+      next.puts.push_back({record_key(id), encode(own)});
+      if (listed.state() != pb::Matrix::WHOLE)
+        next.puts.push_back({eviction_key(id, upload_of(listed.stored())), ""});
+    }
     if (next.puts.empty() && next.erasures.empty()) return;
     probe("control.matrix_use_mended");
   }
@@ -128,7 +138,8 @@ std::vector<std::string> lenders_of(const pb::Job& job) {
 
 bool has_brought_matrix(const pb::Job& job) {
   if (job.has_patch()) return job.state() != pb::UPLOADING;
-  return job.matrix().has_computed() ? job.matrix_of().empty() : matrix_id_of(job) == job.id();
+  // An import may have given the job another id than its matrix has.
+  return matrix_id_of(job) == job.id() || (job.matrix_of().empty() && !matrix_id_of(job).empty());
 }
 
 bool restores_matrix(const pb::Job& job) {
@@ -194,6 +205,8 @@ void keep_matrix_in_step(const std::optional<pb::Job>& listed, const pb::Job& af
     transaction.erasures.push_back(KeyRange::only(use_key(matrix_id_of(before), after.id())));
   if (is && (moved || !same(was, is))) put_use(id, after.id(), *is, transaction);
   if (!has_checked_matrix(before, after)) return;
+  if (before.pin().unchecked() || before.takes_parts_again())
+    transaction.erasures.push_back(KeyRange::only(eviction_key(id, upload_of(after.matrix()))));
   if (const auto record = record_by(after)) transaction.puts.push_back({record_key(id), encode(*record)});
   // Its own patch is the only one that can have been sent again, and a job that is done does not look at it.
   if (after.has_patch() && record_by(after) && !patches_of(after).empty() && !restores_matrix(before))

@@ -188,7 +188,7 @@ void keep_charge_in_step(const std::optional<pb::Job>& before, const pb::Job& af
   if (is.empty()) {
     transaction.erasures.push_back(KeyRange::only(charge_key(after.id())));
   } else {
-    transaction.puts.push_back({charge_key(after.id()), is});
+    transaction.puts.push_back({charge_key(after.id()), encode(charge_of(after))});
   }
 }
 

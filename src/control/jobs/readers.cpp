@@ -39,16 +39,39 @@ void remove_reader(pb::Job& job, const std::string& user) {
   };
   remove_from(*job.mutable_shared_with());
   for (pb::Readers& others : *job.mutable_other_readers()) remove_from(*others.mutable_users());
+  auto& suspended = *job.mutable_suspended_readers();
+  for (pb::Readers& some : suspended) remove_from(*some.mutable_users());
+  const auto is_empty = [](const pb::Readers& some) { return some.users().empty(); };
+  suspended.erase(std::remove_if(suspended.begin(), suspended.end(), is_empty), suspended.end());
 }
 
 bool has_reader(const pb::Job& job, const std::string& user) {
   const auto names_it = [&](const Users& users) { return std::ranges::count(users, user) > 0; };
-  return names_it(job.shared_with()) ||
-         std::ranges::any_of(job.other_readers(),
-                             [&](const pb::Readers& others) { return names_it(others.users()); });
+  const auto has_it = [&](const pb::Readers& some) { return names_it(some.users()); };
+  return names_it(job.shared_with()) || std::ranges::any_of(job.other_readers(), has_it) ||
+         std::ranges::any_of(job.suspended_readers(), has_it);
 }
 
-bool has_any_reader(const pb::Job& job) { return !job.shared_with().empty() || !job.other_readers().empty(); }
+bool has_any_reader(const pb::Job& job) {
+  return !job.shared_with().empty() || !job.other_readers().empty() || !job.suspended_readers().empty();
+}
+
+void suspend_readers(pb::Job& job) {
+  resume_readers(job);
+  job.clear_other_readers();
+  if (job.shared_with().empty()) return;
+  pb::Readers& suspended = *job.add_suspended_readers();
+  suspended.set_subject(job.subject());
+  suspended.mutable_users()->Swap(job.mutable_shared_with());
+}
+
+void resume_readers(pb::Job& job) {
+  for (const pb::Readers& suspended : job.suspended_readers()) {
+    if (suspended.subject() != job.subject()) continue;
+    for (const std::string& user : suspended.users()) add_reader(job, user);
+  }
+  job.clear_suspended_readers();
+}
 
 pb::Job record_of_shares(const pb::Job& job) {
   pb::Job shares;
@@ -58,6 +81,7 @@ pb::Job record_of_shares(const pb::Job& job) {
   if (job.has_pin()) *shares.mutable_pin() = job.pin();
   shares.set_subject(job.subject());
   *shares.mutable_other_readers() = job.other_readers();
+  *shares.mutable_suspended_readers() = job.suspended_readers();
   if (is_acknowledged(job) || has_ended(job.state())) return shares;
   shares.set_user(job.user());
   shares.set_n(job.n());
@@ -67,11 +91,15 @@ pb::Job record_of_shares(const pb::Job& job) {
 }
 
 Users readers_on_record(const pb::Job& shares, const pb::Job& job) {
-  // Stored records may be older than subjects.
-  if (shares.subject().empty()) return shares.shared_with();
-  pb::Job turned = shares;
-  turn_to(turned, job.subject());
+  pb::Job turned = turned_to(shares, job);
+  resume_readers(turned);
   return turned.shared_with();
+}
+
+pb::Job turned_to(pb::Job shares, const pb::Job& job) {
+  // Stored records may be older than subjects.
+  shares.subject().empty() ? shares.set_subject(job.subject()) : turn_to(shares, job.subject());
+  return shares;
 }
 
 std::optional<pb::Job> stand_in_for_lost_upload(const pb::Job& shares) {

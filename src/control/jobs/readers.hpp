@@ -12,6 +12,7 @@
 //   1. `shared_with` are the readers of the job's subject, and only turn_to() changes the subject.
 //   2. The readers of the last few other subjects wait in the job, in case those numbers come again.
 //   3. A record of shares gives a job only the readers of that job's subject.
+//   4. Suspended readers may read nothing. See control/membership/doubt.hpp.
 namespace farsolve::control {
 
 using Users = google::protobuf::RepeatedPtrField<std::string>;
@@ -23,8 +24,14 @@ void remove_reader(pb::Job& job, const std::string& user);
 bool has_reader(const pb::Job& job, const std::string& user);
 bool has_any_reader(const pb::Job& job);
 
+void suspend_readers(pb::Job& job);
+void resume_readers(pb::Job& job);
+
 pb::Job record_of_shares(const pb::Job& job);
+// With the suspended ones.
 Users readers_on_record(const pb::Job& shares, const pb::Job& job);
+// The record, as it would be for that job's subject.
+pb::Job turned_to(pb::Job shares, const pb::Job& job);
 // A job has no other record until it is acknowledged. If the voters lose it, this takes its place, and keeps
 // the readers until its senders come back or it expires.
 std::optional<pb::Job> stand_in_for_lost_upload(const pb::Job& shares);

@@ -70,7 +70,9 @@ Matrix in_upload(Matrix matrix, std::uint64_t upload) {
   std::erase_if(matrix.uses, [&](const auto& use) {
     return use.second.has_upload() ? use.second.upload() != upload : !is_on_record;
   });
-  if (!is_on_record) matrix.record.emplace();
+  if (!is_on_record)
+    matrix.record.emplace().set_state(matrix.evicted_patches.contains(upload) ? pb::Matrix::EVICTED
+                                                                              : pb::Matrix::WHOLE);
   return matrix;
 }
 

@@ -108,7 +108,14 @@ bool MatrixTable::record_erasure(const std::string& bucket, Portion portion, con
     const SeenMatrix seen = get(name->job_id);
     if (!seen.record) return true;
     if (tenure_of(in_upload(seen, name->upload), settings, time_for_expiry_s()).is_held()) return false;
-    if (seen.record->stored().bucket() != bucket) return true;
+    if (seen.record->stored().bucket() != bucket) {
+      // After an import it may be another job's cache. Its eviction is marked as a patch's is.
+      const Transaction mark{.conditions = is_unchanged(name->job_id, seen),
+                             .puts = {{eviction_key(name->job_id, name->upload), ""}}};
+      const bool is_stored = tenure_of(in_upload(seen, name->upload), settings, time_for_expiry_s()).stored;
+      if (portion == Portion::spares || !is_stored || etcd_.commit(mark)->held) return true;
+      continue;
+    }
     const auto less = after_erasure(*seen.record, worker, portion, minority);
     if (!less) return false;
     if (encode(*less) == encode(*seen.record) || lessen(name->job_id, seen, *less)) return true;
@@ -169,7 +176,12 @@ bool MatrixTable::lessen(const std::string& id, const SeenMatrix& seen, const pb
           "only a job's check makes a matrix whole");
   require(less.durability() == seen.record->durability() || less.durability() == pb::ONE_COPY,
           "only a job's check makes a matrix more durable");
-  return etcd_.commit({.conditions = is_unchanged(id, seen), .puts = {{record_key(id), encode(less)}}})->held;
+  Transaction write{.conditions = is_unchanged(id, seen), .puts = {{record_key(id), encode(less)}}};
+  // The record may come to be that of another upload.
+  const std::uint64_t upload = upload_of(less.stored());
+  if (less.state() != pb::Matrix::WHOLE && in_upload(seen, upload).uses.size() < seen.uses.size())
+    write.puts.push_back({eviction_key(id, upload), ""});
+  return etcd_.commit(write)->held;
 }
 
 }  // namespace farsolve::control

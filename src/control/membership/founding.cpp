@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "control/etcd/keys.hpp"
+#include "control/membership/doubt.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
@@ -61,13 +62,64 @@ std::vector<KeyRange> keys_of_a_history() {
 }
 
 void write_root(KeyValue& etcd, const pb::Root& root) {
-  for (int first = 0; first < root.items_size(); first += kItemsPerKey) {
+  for (int first = 0; first == 0 || first < root.items_size(); first += kItemsPerKey) {
     pb::Root part;
+    if (first == 0) part = root, part.clear_line(), part.clear_items();
     part.mutable_items()->Add(root.items().begin() + first,
                               root.items().begin() + std::min(root.items_size(), first + kItemsPerKey));
     etcd.commit({.puts = {{fmt::format("{}{:08x}", root_prefix(last_of(root.line())), first), encode(part)}}})
         .value();
   }
+}
+
+// One worker for each root, if some disk is not known to be of the best informed one's history.
+Names spokesmen_of_rival_histories(const Survey& survey, const Names& except) {
+  const std::string best = best_informed(survey, except);
+  if (best.empty()) return {};
+  const pb::Standing& known = survey.answers.at(best).standing();
+  std::map<Ballot, std::string> by_root;
+  bool are_rivals = false;
+  for (const auto& [name, answer] : survey.answers) {
+    const pb::Standing& disk = answer.standing();
+    if (except.contains(name) || !has_past(disk)) continue;
+    are_rivals |= disk.has_root() != known.has_root() || !descends_from(known.root().line(), disk.joined());
+    if (!disk.has_root()) continue;
+    std::string& latest = by_root[last_of(disk.root().line())];
+    if (latest.empty() || is_later(disk, survey.answers.at(latest).standing())) latest = name;
+  }
+  const auto names = std::views::values(by_root);
+  return are_rivals ? Names(names.begin(), names.end()) : Names();
+}
+
+// See Root.lineage.
+void note_origin(pb::Root& root, const Survey& survey, KeyValue& etcd) {
+  const pb::Standing& latest = survey.latest;
+  root.set_lineage(latest.has_root() ? latest.root().lineage() : latest.lineage());
+  Revision revision = latest.root().bookmark_revision();
+  if (!latest.has_root() && has_past(latest)) {
+    revision = etcd.commit({.reads = {{KeyRange::only("cluster/bookmark")}}})->single(0).modified;
+    for (const auto& [name, answer] : survey.answers)
+      revision = std::max(revision, answer.standing().bookmark_revision());
+  }
+  root.set_bookmark_revision(revision);
+}
+
+std::vector<pb::EndedShare> shares_ended_in(const Answers& answers) {
+  std::vector<pb::EndedShare> all;
+  for (const auto& [name, answer] : answers)
+    std::ranges::copy(answer.standing().ended_shares(), std::back_inserter(all));
+  return all;
+}
+
+// The median, since a minority may have been down for long, or have had a wrong clock.
+double served_at_s_by(const Answers& answers, const Names& except) {
+  std::vector<double> times_s;
+  for (const auto& [name, answer] : answers) {
+    if (!except.contains(name) && answer.standing().served_at_s() > 0)
+      times_s.push_back(answer.standing().served_at_s());
+  }
+  std::ranges::sort(times_s);
+  return times_s.empty() ? 0 : times_s[times_s.size() / 2];
 }
 
 }  // namespace
@@ -183,14 +235,20 @@ Survey Founder::survey(const Outcome& seen, const Orders& orders) {
       throw Failure(
           error(Code::unavailable, "{} does not answer. Start it, so that it can be imported.", name));
   }
-  if (const std::string knows_most = best_informed(survey, orders.imports); !knows_most.empty()) {
+  const auto whole_standing_of = [&](const std::string& name) {
     pb::ShowStanding request;
     request.set_whole(true);
-    const pb::Standing whole = ask(roster, {knows_most}, request, kTimeToSave)[knows_most].standing();
-    if (is_later(survey.answers.at(knows_most).standing(), whole))
-      throw Failure(error(Code::unavailable, "{} does not answer", knows_most));
-    survey.latest = whole;
+    const pb::Standing whole = ask(roster, {name}, request, kTimeToSave)[name].standing();
+    if (is_later(survey.answers.at(name).standing(), whole))
+      throw Failure(error(Code::unavailable, "{} does not answer", name));
+    return whole;
+  };
+  for (const std::string& name : spokesmen_of_rival_histories(survey, orders.imports)) {
+    const pb::Standing whole = whole_standing_of(name);
+    survey.rosters[last_of(whole.root().line())] = roster_in(whole.roster());
   }
+  if (const std::string knows_most = best_informed(survey, orders.imports); !knows_most.empty())
+    survey.latest = whole_standing_of(knows_most);
   survey.hints_are_current = judge_hints(survey);
   return survey;
 }
@@ -271,6 +329,8 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
       survey.hints_are_current ? generation.line() : survey.latest.root().line();
   validate(last_of(line) < fence.ballot, "a line of generations rises");
   if (!plan.cluster_is_new) {
+    note_origin(root, survey, etcd_);
+    note_the_unheard(root, fence.ballot, survey, plan, orders);
     impose_roster(etcd, plan.roster, orders.imports);
     registry_.read_all();
     const auto items = restore({etcd,
@@ -280,7 +340,9 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
                                 Electorate(plan.roster).most_absent(),
                                 survey.latest.root(),
                                 line,
-                                root.doubt()});
+                                root.doubt(),
+                                shares_ended_in(promises),
+                                served_at_s_by(promises, orders.imports)});
     root.mutable_items()->Add(items.begin(), items.end());
   }
   for (const auto& [name, record] : plan.roster) {

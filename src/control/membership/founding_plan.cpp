@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/membership/doubt.hpp"
 #include "control/membership/generations.hpp"
 #include "core/probe.hpp"
 
@@ -83,9 +84,10 @@ void give_up_recent_members(Roster& roster) {
 
 bool is_stranger(const std::string& name, const Survey& survey, const Roster& earlier) {
   const pb::Standing& standing = survey.answers.at(name).standing();
-  return !is_blank(standing) && ((earlier.contains(name) && earlier.at(name).given_up()) ||
-                                 !descends_from(survey.latest.root().line(), standing.joined()) ||
-                                 is_later(standing, survey.latest));
+  return !is_blank(standing) &&
+         ((earlier.contains(name) && earlier.at(name).given_up()) ||
+          !descends_from(survey.latest.root().line(), standing.joined()) ||
+          is_later(standing, survey.latest) || is_unread_by(survey.latest.root(), name, standing));
 }
 
 // The earlier roster says who is a member, and etcd where each is now.
@@ -113,11 +115,14 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
     plan.witnesses.insert(name);
     const pb::Standing& standing = answer->second.standing();
     if (!is_import && !belongs_to(survey.latest.root().line(), standing, survey)) continue;
-    if (has_past(standing) || standing.founder() || record.joining()) plan.intact.insert(name);
+    // A roster that calls it joining may be old. Only its promise shows that its disk has not been wiped
+    // since.
+    const bool is_new = record.joining() && standing.promise() == last_of(survey.latest.root().line());
+    if (has_past(standing) || standing.founder() || is_new) plan.intact.insert(name);
   }
 }
 
-// None, unless they are enough to have confirmed something. Their disks may only be unmounted.
+// None, unless they and the absent are enough to have confirmed something. Their disks may only be unmounted.
 Names too_many_empty_disks(const Survey& survey, const FoundingPlan& plan, const Roster& earlier) {
   Names names;
   bool has_served = false;
@@ -126,7 +131,12 @@ Names too_many_empty_disks(const Survey& survey, const FoundingPlan& plan, const
     if (is_blank(standing) && !standing.founder()) names.insert(name);
     has_served |= standing.joined() != 0 || is_of_earlier_format(standing);
   }
-  return has_served && Electorate(earlier).check_can_confirm(names) ? names : Names();
+  const Electorate electorate(earlier);
+  const Names members = electorate.all_but({});
+  std::erase_if(names, [&](const std::string& name) { return !members.contains(name); });
+  Names unheard = electorate.all_but(plan.witnesses);
+  unheard.insert(names.begin(), names.end());
+  return has_served && electorate.check_can_confirm(unheard) ? names : Names();
 }
 
 // Before the first job, the planned workers count as soon as they are listed. So a roster from that time may
@@ -142,6 +152,46 @@ Status check_none_forgotten(const Survey& survey, const FoundingPlan& plan, cons
                   plan.roster.size(), plan.intact.size(), founders));
 }
 
+void find_the_unheard(const Survey& survey, const Roster& earlier, bool may_have_forgotten,
+                      FoundingPlan& plan) {
+  if (is_founded_on(survey.cluster, survey.generation)) return;  // the voters know everything
+  Names heard = plan.witnesses;
+  std::erase_if(heard, [&](const auto& name) { return is_blank(survey.answers.at(name).standing()); });
+  const Electorate recent(with_recent_members(earlier));
+  const bool are_enough = recent.can_found(heard) && Electorate(earlier).can_found(heard);
+  const bool are_all_there = recent.all_but(plan.witnesses).empty() && plan.emptied.empty();
+  if (!may_have_forgotten && (are_enough || are_all_there)) return;
+  plan.unheard = plan.unread = recent.all_but(heard);
+  // No import can show that all are back whom nobody remembers.
+  plan.most_lost = may_have_forgotten ? -1 : recent.most_absent();
+}
+
+Roster roster_behind(const pb::Standing& standing, const Survey& survey) {
+  const auto whole = survey.rosters.find(last_of(standing.root().line()));
+  return whole == survey.rosters.end() ? roster_in(standing.roster()) : whole->second;
+}
+
+// Whether members of the one history have gone back to copies, and have gone on from there in the other, in
+// which they are enough by themselves. The workers that came in between may well outnumber them.
+bool was_left_for(const pb::Standing& one, const pb::Standing& other, const Survey& survey) {
+  if (!one.has_root()) return false;
+  const Names members = Electorate(roster_behind(one, survey)).all_but({});
+  const Roster roster = roster_behind(other, survey);
+  Names returned;
+  bool have_gone_on = other.has_root() || one.root().lineage().empty();
+  for (const auto& [name, answer] : survey.answers) {
+    const pb::Standing& disk = answer.standing();
+    if (!has_past(disk)) continue;
+    if (belongs_to(one.root().line(), disk, survey)) {
+      if (roster.contains(name) && roster.at(name).given_up()) return false;
+    } else if (members.contains(name) && belongs_to(other.root().line(), disk, survey)) {
+      returned.insert(name);
+      have_gone_on |= disk.lineage() != one.root().lineage() || is_unread_by(one.root(), name, disk);
+    }
+  }
+  return have_gone_on && Electorate(roster).can_found(returned);
+}
+
 }  // namespace
 
 bool is_later(const pb::Standing& one, const pb::Standing& other) {
@@ -152,7 +202,7 @@ bool is_later(const pb::Standing& one, const pb::Standing& other) {
 }
 
 std::string best_informed(const Survey& survey, const Names& except) {
-  using Support = std::pair<bool, Index>;  // of the voters, and of how many workers
+  using Support = std::tuple<bool, bool, Index>;  // of the voters, of its first workers, and of how many
   const Answers& answers = survey.answers;
   std::map<Ballot, std::string> latest;  // by root
   for (const auto& [name, answer] : answers) {
@@ -168,7 +218,11 @@ std::string best_informed(const Survey& survey, const Names& except) {
       return !except.contains(other.first) &&
              belongs_to(standing.root().line(), other.second.standing(), survey);
     };
-    const Support support(is_backed_by_voters(standing, survey), std::ranges::count_if(answers, follows));
+    const auto is_successor = [&](const auto& other) {
+      return was_left_for(standing, answers.at(other.second).standing(), survey);
+    };
+    const Support support(is_backed_by_voters(standing, survey), std::ranges::none_of(latest, is_successor),
+                          std::ranges::count_if(answers, follows));
     if (support >= most) best = name, most = support;
   }
   return best;
@@ -206,10 +260,11 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
   if (plan.needs_all_intact && !plan.absent.empty())
     return must_wait(fmt::format("no word from {}", fmt::join(plan.absent, ", ")));
   plan.emptied = too_many_empty_disks(survey, plan, earlier);
+  const Status whole = check_none_forgotten(survey, plan, earlier, founding_workers);
+  find_the_unheard(survey, earlier, !whole, plan);
   // An import only adds to a generation that is already serving, and `force` means nothing there.
   if (orders.force || (!orders.imports.empty() && is_founded_on(survey.cluster, survey.generation)))
     return plan;
-  const Status whole = check_none_forgotten(survey, plan, earlier, founding_workers);
   if (!whole) return whole.error();
   if (!std::ranges::includes(orders.without, plan.emptied))
     return must_wait(

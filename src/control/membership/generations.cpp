@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
+#include "control/etcd/paced_etcd.hpp"
+#include "control/membership/doubt.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
@@ -12,6 +14,8 @@ namespace {
 
 constexpr Seconds kPatience{4};  // of a call, without a generation
 constexpr Seconds kTimeoutWithWorker{4};
+constexpr double kServiceNotedEveryS = 30;
+constexpr int kMostEndedShares = 16;
 
 pb::Root read_root(KeyValue& etcd, const Line& line) {
   pb::Root root;
@@ -29,12 +33,32 @@ std::vector<Read> roster_reads() {
   return {{KeyRange::only(kCountedKey)}, {KeyRange::only(kRegistryKey)}, {kWorkers.all()}};
 }
 
+// A standing that has outgrown its room on a full disk would keep the worker from confirming anything.
+void save_ended_share(StandingFile& file, const pb::EndedShare& news) {
+  auto& listed = *file.get().mutable_ended_shares();
+  const auto is_covered = [&](const pb::EndedShare& share) {
+    return share.job() == news.job() && share.revision() <= news.revision() &&
+           (news.reader() == 0 || share.reader() == news.reader());
+  };
+  const auto forget = [&] {
+    listed.erase(std::remove_if(listed.begin(), listed.end(), is_covered), listed.end());
+  };
+  const bool is_new = news.reader() != 0 && std::ranges::none_of(listed, is_covered);
+  if (is_new && listed.size() >= kMostEndedShares)
+    throw Failure(error(Code::no_space, "too many shares have ended on full disks"));
+  forget();
+  if (news.reader() != 0) *listed.Add() = news;
+  const Status saved = file.save();
+  if (!saved && is_new) forget();
+  saved.value();
+}
+
 }  // namespace
 
 pb::Generation generation_in(const Entry& entry) {
-  pb::Generation generation;
-  if (!parse_bounded(unstamped(entry.value, "The cluster's etcd").value(), generation)) generation.Clear();
-  return generation;
+  if (!is_damaged(entry)) unstamped(entry.value, "The cluster's etcd").value();
+  const auto generation = capture([&] { return decode<pb::Generation>(entry); });
+  return generation ? generation.value() : pb::Generation();
 }
 
 Error founding_pending() {
@@ -52,7 +76,8 @@ Generations::Generations(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk,
       self_(self),
       changed_(changed),
       file_(disk),
-      believed_(etcd, [this](bool may_wait) { return fence(may_wait); }),
+      paced_(paced(etcd, [this] { return std::ssize(registry_.workers()); })),
+      believed_(*paced_, [this](bool may_wait) { return fence(may_wait); }),
       calls_(runtime) {
   services_.push_back(rpc.serve<pb::ConfirmGeneration, pb::StandingShown>(
       [this](const auto& request, Buffer) { return confirm(request), shown(); }));
@@ -138,7 +163,7 @@ void Generations::join(const Entry& entry, ClusterId cluster) {
 // A newcomer that no root names has lost nothing by that: what it holds, the others hold without it.
 bool Generations::is_stranger_to(const pb::Root& root, const Roster& listed) {
   const pb::Standing& own = file_.get();
-  if (!descends_from(root.line(), own.joined())) return true;
+  if (!descends_from(root.line(), own.joined()) || is_unread_by(root, self_.name, own)) return true;
   if (std::ranges::binary_search(root.items(), item_of_worker(self_.name))) return false;
   if (listed.contains(self_.name) && listed.at(self_.name).given_up()) return !is_blank(own);
   if (own.damaged()) return !listed.contains(self_.name);
@@ -177,6 +202,8 @@ void Generations::take_root(const pb::Root& root, const pb::Roster& roster) {
   pb::Standing next;
   next.set_promise(ballot);
   if (descends_from(root.line(), own.joined())) next.set_joined(own.joined());
+  next.set_served_at_s(own.served_at_s());
+  *next.mutable_ended_shares() = own.ended_shares();
   *next.mutable_root() = root;
   *next.mutable_roster() = roster;
   own = std::move(next);
@@ -204,6 +231,12 @@ void Generations::keep_saving(Seconds interval) {
   }
 }
 
+void Generations::note_service() {
+  const double now_s = this_runtime().confirmed_time_s();
+  pb::Standing& own = file_.get();
+  if (current() != 0 && std::abs(now_s - own.served_at_s()) > kServiceNotedEveryS) own.set_served_at_s(now_s);
+}
+
 Status Generations::anchor(const std::string& key, const std::function<bool(const Entry&)>& is_decided,
                            const Store& store) {
   return capture([&] {
@@ -214,6 +247,18 @@ Status Generations::anchor(const std::string& key, const std::function<bool(cons
     if (!is_decided(seen.single(3))) throw Failure(generation_ended());
     if (store) store(fence.ballot, seen.single(3));
     confirm_after_storing(fence, std::move(seen));
+  });
+}
+
+Status Generations::anchor(const pb::EndedShare& share) {
+  return capture([&] {
+    const Fence fence = this->fence(true);
+    const Outcome roster = FencedEtcd(etcd_, fence).commit({.reads = roster_reads()}).value();
+    pb::ConfirmGeneration request;
+    request.set_generation(fence.ballot);
+    *request.mutable_ended_share() = share;
+    const WorkerRows rows = rows_in(roster.reads[2]);
+    gather_confirmations(request, roster_of(rows, roster.single(0)), live_among(rows));
   });
 }
 
@@ -317,6 +362,8 @@ void Generations::confirm(const pb::ConfirmGeneration& request) {
     follow(seen.single(0), seen.cluster);
   }
   if (current() == request.generation()) note_roster(request.roster_revision());
+  if (current() == request.generation() && request.has_ended_share())
+    save_ended_share(file_, request.ended_share());
   file_.save().value();
   if (current() == 0 || current() != request.generation()) throw Failure(generation_ended());
   require(file_.get().promise() == current(), "a worker works only in the generation that has its promise");

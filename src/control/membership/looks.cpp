@@ -17,6 +17,7 @@ constexpr double kJoinsPerBeat = 32;  // by a crowd, once its first tries have f
 constexpr double kBeatsBetweenProbes = 4;
 // One that took longer was held up by a pause of this worker, which says nothing of the voters.
 constexpr Seconds kLongestBeat{5};
+constexpr Seconds kInformedFor{5};  // by a look; so long a revocation may take
 // A damaged voter may have missed a change, so "no news" is taken on its word for at most so long.
 constexpr Seconds kTrustInGlances{20};
 
@@ -35,7 +36,7 @@ std::vector<Entry> facts_in(const Outcome& look) {
 
 bool Membership::State::wait_until_informed() {
   const auto in_touch = [&] { return joined && failures_ == 0; };
-  changed.wait([&] { return !in_touch() || now() - informed_at_ < kLongestBeat + slow_look_interval(); });
+  changed.wait([&] { return !in_touch() || now() - informed_at_ < kInformedFor; });
   return in_touch();
 }
 
@@ -45,6 +46,7 @@ void Membership::State::look_for_ever() {
     const Instant began = now();
     clock_.keep_steady();
     etcd_.set_crowded(is_crowd(size()));
+    history.believed().set_crowded(in_crowd());
     if (must_beat() || began >= next_look_) look_and_count_failures();
     // Uneven, so that the looks spread out. The coordinator's is the shorter, so each of them finds news.
     const double jitter = 0.1 * this_runtime().random_fraction();
@@ -125,6 +127,7 @@ void Membership::State::look() {
   if (!joined && role_.inherited()) leave_inherited_role();
   stay_listed(asks_for_jobs && !seen.reads[reads.size() - 1].empty());
   seen_to_ = std::max(seen_to_, compete(reported));
+  if (joined) history.note_service();
 }
 
 // One voter's word will do while it repeats what the others have confirmed. The revision, the heartbeat and
@@ -155,6 +158,7 @@ void Membership::State::await_upgrade() {
 
 // The generation's stamp stands for all of etcd: a later format may keep things under other keys.
 void Membership::State::check_format(const Entry& generation) {
+  if (is_damaged(generation)) return;
   if (generation.modified > 0 && format_of_record(generation.value) < kDataFormat) {
     format_is_ours_ = joined = false;
     await_upgrade();

@@ -51,8 +51,8 @@ void rewrite_rows(KeyValue& etcd, const Roster& roster, const Wanted& wanted) {
     transaction = {.puts = {kTellEveryone}};
     for (const std::string& name : std::views::keys(roster)) {
       const WorkerRow& listed = rows[name];
-      const std::string record = wanted(name, listed).SerializeAsString();
-      if (record == listed.record.SerializeAsString()) continue;
+      const std::string record = encode(wanted(name, listed));
+      if (record == encode(listed.record)) continue;
       transaction.conditions.push_back({kWorkers.key(name), listed.modified});
       transaction.puts.push_back({kWorkers.key(name), record});
       if (std::ssize(transaction.conditions) == WorkerRegistry::kMarksAtOnce) break;
@@ -294,7 +294,7 @@ void WorkerRegistry::mark_down(const std::map<std::string, Revision>& silent) {
     row.record.set_down(true);
     transaction.conditions.push_back({kBeats.key(name), beat});
     transaction.conditions.push_back({kWorkers.key(name), row.modified});
-    transaction.puts.push_back({kWorkers.key(name), row.record.SerializeAsString()});
+    transaction.puts.push_back({kWorkers.key(name), encode(row.record)});
   }
   if (transaction.conditions.empty() || !absorb_all(ask(transaction))) return;
   probe("control.worker_marked_down");
@@ -315,7 +315,7 @@ Outcome WorkerRegistry::ask(const Transaction& transaction, bool hint) {
 bool WorkerRegistry::write(const std::string& name, const Row& row, Transaction transaction) {
   const std::string key = kWorkers.key(name);
   transaction.conditions.push_back({key, row.modified});
-  transaction.puts.push_back({key, row.record.SerializeAsString()});
+  transaction.puts.push_back({key, encode(row.record)});
   transaction.reads = {{KeyRange::only(key)}};
   const Outcome outcome = ask(transaction);
   absorb(outcome.reads[0]);

@@ -15,6 +15,7 @@ constexpr Seconds kLookEvery{3}, kRestWhenFull{600};
 constexpr Seconds kMeanTimeToLeisure{600};
 constexpr Seconds kTimeout{4.5}, kTimeToRewrite{600};
 constexpr double kNearlyFull = 0.9, kWorthFreeing = 1.0 / 128;  // of the quota
+constexpr Bytes kLeastGrowth = 16 * kMiB;                       // of a large file
 
 pb::etcd::SpaceReply space_of(const OwnEtcd& etcd) {
   return etcd.call<pb::etcd::SpaceReply>(kStatusMethod, pb::etcd::Nothing(), kTimeout);
@@ -28,7 +29,8 @@ void forget_history(const OwnEtcd& etcd, Revision before) {
   std::ignore = capture([&] { etcd.call("/etcdserverpb.KV/Compact", request, kTimeToRewrite); });
 }
 
-// Those of other members too, which may be gone. One that is still full raises its alarm again.
+}  // namespace
+
 void clear_alarms(const OwnEtcd& etcd) {
   constexpr char kMethod[] = "/etcdserverpb.Maintenance/Alarm";
   Alarm request;
@@ -41,15 +43,17 @@ void clear_alarms(const OwnEtcd& etcd) {
   }
 }
 
-}  // namespace
-
-bool make_room(const OwnEtcd& etcd, Bytes quota, bool at_leisure) {
+bool make_room(const OwnEtcd& etcd, Bytes quota, bool at_leisure, std::optional<Bytes> free_on_disk) {
   auto space = space_of(etcd);
   const auto is_full = [&] { return double(space.file_bytes()) > kNearlyFull * double(quota); };
   const Bytes before = space.file_bytes(), free = before - space.used_bytes();
   const bool is_wasteful = free > space.used_bytes() && double(free) > kWorthFreeing * double(quota);
   if (is_full()) forget_history(etcd, space.header().revision());
-  if (is_full() || (at_leisure && is_wasteful)) {
+  // etcd writes a second file, and ends if that fails.
+  const auto fits_disk = [&] {
+    return !free_on_disk || *free_on_disk > 2 * space_of(etcd).used_bytes() + kLeastGrowth;
+  };
+  if ((is_full() || (at_leisure && is_wasteful)) && fits_disk()) {
     etcd.call("/etcdserverpb.Maintenance/Defragment", pb::etcd::Nothing(), kTimeToRewrite);
     space = space_of(etcd);
     spdlog::info("etcd's database has been shrunk from {} to {} bytes", before, space.file_bytes());
@@ -59,13 +63,17 @@ bool make_room(const OwnEtcd& etcd, Bytes quota, bool at_leisure) {
   return true;
 }
 
-void keep_making_room(const OwnEtcd& etcd, Bytes quota) {
+void keep_making_room(const OwnEtcd& etcd, Bytes quota,
+                      const std::function<std::optional<Bytes>()>& free_on_disk) {
   for (;;) {
     sleep_for(kLookEvery);
     const bool at_leisure = this_runtime().random_fraction() < kLookEvery / kMeanTimeToLeisure;
-    const auto has_room = capture([&] { return make_room(etcd, quota, at_leisure); });
+    const auto has_room = capture([&] { return make_room(etcd, quota, at_leisure, free_on_disk()); });
     if (!has_room || has_room.value()) continue;
-    spdlog::error("etcd's database has nearly reached its limit of {} bytes. Delete old jobs", quota);
+    spdlog::error(
+        "etcd's database has nearly reached its limit of {} bytes. Delete old jobs, and leave room on this "
+        "disk for two copies of it",
+        quota);
     sleep_for(kRestWhenFull);
   }
 }

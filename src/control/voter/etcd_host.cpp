@@ -1,7 +1,11 @@
 #include "control/voter/etcd_host.hpp"
 
+#include <netdb.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+
+#include <future>
+#include <thread>
 
 #include "control/etcd/etcd_client.hpp"
 #include "control/voter/database_check.hpp"
@@ -9,6 +13,7 @@
 #include "control/voter/old_database.hpp"
 #include "control/voter/published_sites.hpp"
 #include "control/voter/voter_certificates.hpp"
+#include "core/address.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "net/tls/authority.hpp"
@@ -18,7 +23,7 @@ namespace farsolve::control {
 namespace {
 
 constexpr Seconds kTick{0.5}, kTickUntilItVotes{0.1};
-constexpr Seconds kTimeToAnswer{4.5};
+constexpr Seconds kTimeToAnswer{4.5}, kTimeToResolve{3};
 constexpr Seconds kTimeToFetchSeed{60};  // for founders that are slower than the majority
 
 // Changes when another file is put in its place. 0 if there is none.
@@ -61,7 +66,7 @@ void EtcdHost::run(const Start& start) {
       sleep_for(kTimeToFetchSeed);
       files_.drop_old_database();
     });
-    beside.spawn([&] { keep_making_room(etcd_, launch.quota); });
+    beside.spawn([&] { keep_making_room(etcd_, launch.quota, [&] { return files_.free_space(); }); });
     beside.spawn([&] { await_damage_and_turn(), is_damaged = true; });
     beside.spawn([&] {
       const auto etcd = connect_to_etcd(loop_, config_);
@@ -148,6 +153,20 @@ std::unique_ptr<MemberHost::OldDatabase> EtcdHost::open_old_database() {
   require(process_.expired(), "no member runs while its voter is enlisted");
   files_.clear_member_folder();
   return open_in_private(loop_, files_, voters_.self(), config_.tls);
+}
+
+// In a thread of its own, since a lookup cannot be cancelled, and may wait for a silent server.
+bool EtcdHost::can_resolve(int voter) {
+  std::packaged_task<bool()> lookup([host = split_address(voters_.all.at(voter).peer_address)->host] {
+    addrinfo* found = nullptr;
+    return getaddrinfo(host.c_str(), nullptr, nullptr, &found) == 0 && (freeaddrinfo(found), true);
+  });
+  std::future<bool> answer = lookup.get_future();
+  std::thread(std::move(lookup)).detach();
+  for (const Instant end = now() + kTimeToResolve; now() < end; sleep_for(kTickUntilItVotes / 10)) {
+    if (answer.wait_for(Seconds(0)) == std::future_status::ready) return answer.get();
+  }
+  return false;
 }
 
 void EtcdHost::stop() {

@@ -16,6 +16,7 @@ class EtcdHost final : public MemberHost {
   std::vector<pb::Seat> seats() override { return seats_.list(); }
   pb::SeatOffer change(const SeatChange& change) override { return seats_.change(change); }
   void hand_over(std::uint64_t seat) override { seats_.hand_over(seat); }
+  bool can_resolve(int voter) override;
   std::unique_ptr<OldDatabase> open_old_database() override;
   Buffer read_old_database(Bytes offset, Bytes size) override {
     return files_.read_old_database(offset, size);

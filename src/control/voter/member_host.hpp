@@ -41,6 +41,8 @@ class MemberHost {
   virtual std::vector<pb::Seat> seats() = 0;
   // Returns, for a new seat, an offer without a ticket.
   virtual pb::SeatOffer change(const SeatChange& change) = 0;
+  // Whether that voter's host name has an address.
+  virtual bool can_resolve(int /*voter*/) { return true; }
   // Makes that seat the leader.
   virtual void hand_over(std::uint64_t /*seat*/) {}
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/etcd/keys.hpp"
+#include "control/voter/database_space.hpp"
 #include "control/voter/etcd_process.hpp"
 #include "control/voter/own_etcd.hpp"
 #include "core/digest.hpp"
@@ -56,6 +58,7 @@ class PrivateCopy final : public MemberHost::OldDatabase {
       files.make_room();
       if (tail.empty()) return;
       const std::filesystem::path copy = etcd_.emplace(loop, files, self, own).folder / kEtcdDatabase;
+      clear_alarms(etcd_->line);  // the log may have, before these
       for (const pb::etcd::Txn& request : tail) etcd_->run(request);
       etcd_.reset();
       files.replace_old_database(copy);
@@ -93,6 +96,7 @@ class PrivateCopy final : public MemberHost::OldDatabase {
       for (const Entry& entry : page.reads.at(0)) {
         sum = checksum(fmt::format("{} {} {} ", entry.key, entry.created, entry.modified), sum);
         sum = checksum(entry.value, sum);
+        validate(!is_damaged(entry), "a value has its checksum");
         latest_entry = std::max({latest_entry, entry.created, entry.modified});
       }
       if (std::ssize(page.reads[0]) < kEntriesPerPage) break;

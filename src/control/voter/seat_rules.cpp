@@ -5,11 +5,6 @@ namespace {
 
 using pb::Seat;
 
-SeatChange retirement_of(Seat seat) {
-  seat.set_kind(seat.kind() == Seat::LEARNER ? Seat::RETIRED_LEARNER : Seat::RETIRED_VOTER);
-  return {SeatChange::retire, seat};
-}
-
 // A learner is promoted only after it was taken and before it is retired. And a seat that has a voter's
 // address is younger than that voter's retired ones.
 bool is_spare(const Seat& seat, const std::vector<Seat>& seats) {
@@ -33,6 +28,11 @@ std::optional<SeatChange> change_of_learner(const Seat& learner, const VoterView
 }
 
 }  // namespace
+
+SeatChange retirement_of(Seat seat) {
+  seat.set_kind(seat.kind() == Seat::LEARNER ? Seat::RETIRED_LEARNER : Seat::RETIRED_VOTER);
+  return {SeatChange::retire, seat};
+}
 
 std::optional<SeatChange> next_change(const std::vector<Seat>& seats, const VoterView& view) {
   // etcd has room for one learner, which refuses to start if the list has changed since its offer.

@@ -25,6 +25,7 @@ inline bool is_retired(const pb::Seat& seat) {
 }
 
 // A seat that is to be retired has its new kind.
+SeatChange retirement_of(pb::Seat seat);
 std::optional<SeatChange> next_change(const std::vector<pb::Seat>& seats, const VoterView& view);
 
 }  // namespace farsolve::control

@@ -45,13 +45,18 @@ Databases candidates_among(const Databases& databases) {
   return candidates;
 }
 
-std::optional<int> choose_seed(const Databases& candidates, std::size_t voters) {
+Databases sound_among(const Databases& candidates, std::size_t voters) {
   Databases sound = candidates;
   std::erase_if(sound, [&](const auto& each) { return stands_apart(each.second, candidates, voters); });
   std::set<std::int64_t> revisions;
   for (const auto& [voter, facts] : candidates) revisions.insert(facts.revision());
   // Fewer have the later revisions, so the unsound must be out of the vote by then.
   for (const std::int64_t revision : revisions) drop_outvoted(sound, revision, voters);
+  return sound;
+}
+
+std::optional<int> choose_seed(const Databases& candidates, std::size_t voters) {
+  const Databases sound = sound_among(candidates, voters);
   if (sound.empty()) return std::nullopt;
   return std::ranges::max_element(sound, {}, freshness)->first;
 }

@@ -13,10 +13,12 @@ using Databases = std::map<int, pb::DatabaseFacts>;  // by voter
 // Those that can be read and are from the latest cluster.
 Databases candidates_among(const Databases& databases);
 
-// The freshest candidate that is sound. etcd has no checksums on its database, and damage in a seed would
+// etcd has no checksums on its database, and damage in a seed would
 // be every voter's. So where databases differ at one revision, only those are sound that outnumber the rest,
 // and are more than a minority of all the configured voters. As many outvote one that they cannot be compared
 // with.
+Databases sound_among(const Databases& candidates, std::size_t voters);
+// The freshest of those.
 std::optional<int> choose_seed(const Databases& candidates, std::size_t voters);
 
 // Whether a majority of the voters could start from a seed of that size, for all that is known.

@@ -47,7 +47,7 @@ void SeedExchange::set_enlisted(bool enlisted) {
   if (!enlisted) open_.reset();
 }
 
-void SeedExchange::complete(pb::Charter& charter) {
+bool SeedExchange::complete(pb::Charter& charter) {
   Databases databases;
   for (int voter = 0; voter < charter.founders_size(); ++voter) {
     if (charter.founders(voter) != 0) databases[voter] = {};
@@ -59,10 +59,15 @@ void SeedExchange::complete(pb::Charter& charter) {
   const Databases founders = std::exchange(databases, candidates_among(databases));
   examine(databases);
   const auto chosen = choose_seed(candidates_among(databases), voters_.all.size());
-  if (!chosen || !have_room(founders, databases[*chosen].size(), voters_.all.size())) return;
+  const auto has_voted = [](const auto& founder) { return founder.second.charter().token() != 0; };
+  const bool is_freshest =
+      std::ranges::none_of(founders, has_voted) ||
+      2 * sound_among(candidates_among(databases), voters_.all.size()).size() >= voters_.all.size();
+  if (!chosen || !have_room(founders, databases[*chosen].size(), voters_.all.size())) return is_freshest;
   charter.mutable_seed()->set_voter(*chosen);
   charter.mutable_seed()->set_size(databases[*chosen].size());
   charter.mutable_seed()->set_checksum(databases[*chosen].checksum());
+  return is_freshest;
 }
 
 // Asks each about the revisions that any of them is known to end at.

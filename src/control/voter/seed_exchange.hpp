@@ -16,7 +16,8 @@ class SeedExchange {
   // A caller may have gone on without waiting for it.
   void await_end_of_examination() { std::ignore = one_examination_.acquire(); }
   // For a caller: adds the number and the seed to a charter that has its founders.
-  void complete(pb::Charter& charter);
+  // Returns false if too few databases are sound to be sure that one has the last commit.
+  bool complete(pb::Charter& charter);
   // Throws Failure.
   Buffer read_seed(const pb::Charter& charter, Bytes offset, Bytes size);
 

@@ -60,10 +60,15 @@ void VoterFiles::clear_member_folder() const {
   });
 }
 
+std::optional<Bytes> VoterFiles::free_space() {
+  const Disk::Space space = disk_.space();
+  return space.total == 0 ? std::nullopt : std::optional(space.free);
+}
+
 // A seed is on the disk twice: as it was fetched, and as it was restored.
 std::optional<Bytes> VoterFiles::largest_seed() {
-  const Disk::Space space = disk_.space();
-  return space.total == 0 ? std::nullopt : std::optional((space.free - kNewLog) / 2);
+  const auto free = free_space();
+  return free ? std::optional((*free - kNewLog) / 2) : std::nullopt;
 }
 
 void VoterFiles::make_room(Bytes seed) {

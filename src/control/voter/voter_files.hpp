@@ -32,6 +32,7 @@ class VoterFiles {
   // that seed, or with the old database's size, the old log goes, and then the old database.
   void make_room(Bytes seed = 0);
   // None if the file system does not say how much is free.
+  std::optional<Bytes> free_space();
   std::optional<Bytes> largest_seed();
   void set_damaged_member_aside() const;
   void note_vote(const pb::Charter& charter);

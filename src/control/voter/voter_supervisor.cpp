@@ -16,6 +16,7 @@ constexpr Seconds kRestPerFailure{0.5}, kLongestRest{30};
 constexpr Seconds kBetweenChanges{0.05}, kBetweenLooksAtSeats{0.5};
 // The links of a site that is cut off, or is back, are not all judged at the same moment.
 constexpr Seconds kTroublesSettle{0.5}, kBetweenHandovers{5};
+constexpr Seconds kPatienceForSoundDatabase{20};
 constexpr Seconds kShowsOwnPause{2};  // between two looks at the others
 
 std::uint64_t draw_nonzero() { return this_runtime().random() | 1; }
@@ -93,13 +94,25 @@ void VoterSupervisor::enter(News::Phase phase, const pb::Charter& charter) {
   gossip_.stir();
 }
 
+// An absent voter may only be slow to start, and have the one sound copy of a checkpoint that was shown.
+bool VoterSupervisor::another_enlists(const std::vector<std::uint64_t>& founders) {
+  const auto is_another = [&](const News& news) {
+    return founders[news.voter()] == 0 && news.charter().token() == own_.charter().token();
+  };
+  while (std::ranges::count(founders, 0u) > 0 && now() - entered_at_ < kPatienceForSoundDatabase) {
+    if (gossip_.view(own_).find(is_another)) return true;
+    sleep_for(kBetweenLooksAtSeats);
+  }
+  return false;
+}
+
 void VoterSupervisor::close_charter(const VoterView& view) {
   if (activity_.size() > 0) return;
   activity_.spawn([this, founders = founders_in(view)] {
     pb::Charter charter = own_.charter();
     require(charter.founders().empty(), "a charter is closed once");
     charter.mutable_founders()->Add(founders.begin(), founders.end());
-    seeds_.complete(charter);
+    if (!seeds_.complete(charter) && another_enlists(founders)) return gossip_.stir();
     probe("control.voters_founded");
     spdlog::info("{} of {} voters found a new etcd cluster, from {} database",
                  std::ssize(founders) - std::ranges::count(founders, 0u), founders.size(),
@@ -181,6 +194,12 @@ bool VoterSupervisor::change_a_seat() {
   const VoterView view = gossip_.view(own_);
   const auto change = next_change(seats, view);
   if (!change) return view.find([](const News& news) { return news.phase() == News::LEARNING; });
+  // A new member looks every seat's name up, and spends 30 s on one that has no address. A retired one has no
+  // name.
+  for (const pb::Seat& seat : seats) {
+    if (change->kind != SeatChange::add || is_retired(seat) || view.of(seat.voter())) continue;
+    if (!host_.can_resolve(seat.voter())) return host_.change(retirement_of(seat)), true;
+  }
   const pb::SeatOffer offer = host_.change(*change);
   if (change->kind == SeatChange::add) {
     *own_.mutable_offer() = offer;

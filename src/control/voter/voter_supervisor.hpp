@@ -18,6 +18,7 @@ class VoterSupervisor {
   void take(const VoterStep& step, const VoterView& view);
   void leave();
   void enter(pb::VoterNews::Phase phase, const pb::Charter& charter);
+  bool another_enlists(const std::vector<std::uint64_t>& founders);
   void close_charter(const VoterView& view);
   void start_member(const pb::Charter& charter, const std::optional<pb::SeatOffer>& offer);
   void note(const MemberHost::Report& report);

@@ -188,7 +188,8 @@ HttpReply Api::recover(const HttpRequest& request) {
   const bool forced = parameter(request, "force") == "true";
   request.remark(fmt::format("force={} without={} import={}", forced, parameter(request, "without"),
                              parameter(request, "import")));
-  const control::Orders orders{names_in(request, "without"), forced, names_in(request, "import")};
+  const control::Orders orders{names_in(request, "without"), forced, names_in(request, "import"),
+                               sha256(request.token)};
   request.check_client_waits();
   std::vector<Conflict> conflicts;
   const std::vector<std::string> jobs = worker_.records().recover(orders, &conflicts).value();

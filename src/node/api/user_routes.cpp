@@ -21,7 +21,8 @@ Json token_document(const pb::Token& token) {
           {"label", token.label()},
           {"created_at_s", token.founding() ? Json() : Json(token.created_at_s())},
           {"expires_at_s", token.expires_at_s() == 0 ? Json() : Json(token.expires_at_s())},
-          {"expired", control::has_expired(token.expires_at_s())}};
+          {"expired", control::has_expired(token.expires_at_s())},
+          {"suspended", token.suspended()}};
 }
 
 double expiry_after(const std::string& lifetime) {

@@ -14,6 +14,7 @@ using control::continues;
 
 constexpr Index kBlocksAtOnce = 4;
 constexpr std::size_t kLongestStem = 80;  // of a new id
+constexpr auto kEver = std::numeric_limits<std::uint64_t>::max();
 
 // The last record of each job that these tell of.
 std::vector<pb::Job> ends_of_chains(std::span<StoredRecord> records) {
@@ -62,6 +63,16 @@ const StoredRecord* latest_before(std::uint64_t revision, std::span<const Stored
   return latest;
 }
 
+// The cluster's own may be later only because it has made up for the outage.
+void merge_pin(pb::Job& shares, const pb::Pin& imported) {
+  pb::Pin& own = *shares.mutable_pin();
+  if (imported.changed_at_s() > own.changed_at_s()) {
+    own = imported;
+  } else if (own.until_s() > 0 && imported.until_s() > own.until_s()) {
+    own.set_until_s(imported.until_s()), own.set_held(own.held() || imported.held());
+  }
+}
+
 }  // namespace
 
 void Import::admit(std::vector<StoredRecord> unheard, const pb::Job* listed,
@@ -89,6 +100,9 @@ std::optional<pb::Job> Import::admit_jobs(std::span<StoredRecord> unheard, const
       own = imported;
     } else if (own || imported.state() != pb::DELETED) {
       rivals.push_back(imported);
+      const StoredRecord* shares = latest_before(kEver, unheard, imported);
+      if (shares && shares->job.has_pin() && control::has_ended(imported.state()))
+        *rivals.back().mutable_pin() = shares->job.pin();
     }
   }
   if (!rivals.empty())
@@ -100,7 +114,6 @@ std::optional<pb::Job> Import::admit_jobs(std::span<StoredRecord> unheard, const
 // then, and is none in theirs, has lost that share. The cluster's own later ones stay.
 void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& job,
                           std::vector<StoredRecord>& counted) {
-  constexpr auto kEver = std::numeric_limits<std::uint64_t>::max();
   std::vector<StoredRecord> known, theirs;
   std::ranges::copy_if(counted, std::back_inserter(known), is_of_shares);
   std::ranges::copy_if(unheard, std::back_inserter(known), [&](const StoredRecord& record) {
@@ -120,22 +133,21 @@ void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& 
     return shares && std::ranges::count(control::readers_on_record(shares->job, job), reader) > 0;
   };
   const StoredRecord* ours = latest_before(kEver, counted, job);
-  pb::Job merged = (ours ? ours : latest_before(kEver, theirs, job))->job;
+  const StoredRecord* their_last = latest_before(kEver, theirs, job);
+  pb::Job merged = control::turned_to((ours ? ours : their_last)->job, job);
+  if ((ours ? ours : their_last)->stamp.generation() < inheritance_.doubt.since())
+    control::suspend_readers(merged);
+  if (their_last->job.has_pin()) merge_pin(merged, their_last->job.pin());
   for (const StoredRecord& record : theirs) {
-    if (record.job.pin().changed_at_s() > merged.pin().changed_at_s())
-      *merged.mutable_pin() = record.job.pin();
     const StoredRecord* common = latest_before(record.stamp.revision(), known, job);
     for (const std::string& reader : control::readers_on_record(merged, job)) {
-      if (ours ? names(common, reader) && !names(&record, reader)
-               : std::ranges::count(job.shared_with(), reader) == 0)
+      if (ours ? names(common, reader) && !names(&record, reader) : !control::has_reader(job, reader))
         control::remove_reader(merged, reader);
     }
     keep_as_superseded(store_, record, inheritance_.generation).value();
   }
   if (ours) keep_as_superseded(store_, *ours, inheritance_.generation).value();
-  pb::RecordStamp stamp;
-  stamp.set_revision(inheritance_.etcd.commit({})->revision);
-  counted.push_back(write(merged, kSharesIndex, stamp));
+  counted.push_back(write_record(store_, inheritance_, merged, kSharesIndex));
 }
 
 std::vector<StoredRecord> Import::set_rivals_aside() {
@@ -148,7 +160,7 @@ std::vector<StoredRecord> Import::set_rivals_aside() {
       if (!is_taken(id)) {
         const auto copy = copy_of(rival, id);
         if (!copy) continue;
-        records.push_back(write(*copy, stage_of(copy->state())));
+        records.push_back(write_record(store_, inheritance_, *copy, stage_of(copy->state())));
       }
       conflict.kept_as.push_back(id);
     }
@@ -195,12 +207,15 @@ bool Import::copy_to(const std::string& id, pb::Blob& blob) {
   return true;
 }
 
-StoredRecord Import::write(const pb::Job& job, Index index, pb::RecordStamp stamp) {
-  stamp.set_generation(inheritance_.generation);
+StoredRecord write_record(store::Store& store, const control::Inheritance& inheritance, const pb::Job& job,
+                          Index index) {
+  pb::RecordStamp stamp;
+  stamp.set_generation(inheritance.generation);
+  if (index == kSharesIndex) stamp.set_revision(inheritance.etcd.commit({})->revision);
   const std::string bytes = record_bytes(job, stamp);
   const store::BlockId block{bucket_name(kRecordKind, job.id()), index, sha256(bytes)};
-  const auto receipt = store_.put(block, Buffer::copy_of(bytes), {}, {}, store::Redundancy::full,
-                                  store::Precedence::may_free_nothing);
+  const auto receipt = store.put(block, Buffer::copy_of(bytes), {}, {}, store::Redundancy::full,
+                                 store::Precedence::may_free_nothing);
   return {{.id = block, .holders = {}, .tolerance = receipt->tolerance}, job, stamp};
 }
 

@@ -6,6 +6,10 @@
 
 namespace farsolve::node {
 
+// For a founding, within its own generation. Waits in a fiber, and throws Failure.
+StoredRecord write_record(store::Store& store, const control::Inheritance& inheritance, const pb::Job& job,
+                          Index index);
+
 // What `recover --import` makes of the records that no root lists. The invariants:
 //
 // 1. It adds what the cluster lacks: a job under a free id, or the acknowledgement or x of a job that it has.
@@ -37,7 +41,6 @@ class Import {
                     std::vector<StoredRecord>& counted);
   std::optional<pb::Job> copy_of(pb::Job rival, const std::string& id);
   bool copy_to(const std::string& id, pb::Blob& blob);
-  StoredRecord write(const pb::Job& job, Index index, pb::RecordStamp stamp = {});
   bool is_taken(const std::string& id);
 
   store::Store& store_;

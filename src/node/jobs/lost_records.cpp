@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
+#include "control/jobs/readers.hpp"
 #include "core/probe.hpp"
 #include "node/jobs/tombstones.hpp"
 #include "store/coding/cluster_map.hpp"
@@ -18,6 +19,10 @@ using Blocks = std::vector<store::Holding>;
 Blocks with_index(Blocks blocks, Index index) {
   std::erase_if(blocks, [&](const store::Holding& block) { return block.id.index != index; });
   return blocks;
+}
+
+bool is_shared(const pb::Job& job) {
+  return !job.shared_with().empty() || !job.suspended_readers().empty() || job.has_pin();
 }
 
 // Its calls throw Failure.
@@ -49,10 +54,19 @@ struct Keeper {
     return are_protected;
   }
 
-  void write_lost_shares() const {
-    const auto is_shared = [](const pb::Job& job) { return !job.shared_with().empty() || job.has_pin(); };
-    for_each_job(is_shared, [&](const pb::Job& job, const Blocks& all) {
-      if (!with_index(all, kSharesIndex).empty()) return;
+  // An earlier record may be left where the latest has gone.
+  bool tells_the_shares(const Blocks& blocks, const pb::Job& job) const {
+    if (blocks.empty()) return !is_shared(job);
+    const auto revision = [](const StoredRecord& record) { return record.stamp.revision(); };
+    const pb::Job latest = std::ranges::max(read_records(store, blocks), {}, revision).job;
+    return std::ranges::equal(control::readers_on_record(latest, job),
+                              control::readers_on_record(job, job)) &&
+           latest.pin().changed_at_s() >= job.pin().changed_at_s();
+  }
+
+  void write_lost_shares(const std::function<bool(const pb::Job&)>& is_wanted) const {
+    for_each_job(is_wanted, [&](const pb::Job& job, const Blocks& all) {
+      if (tells_the_shares(with_index(all, kSharesIndex), job)) return;
       probe("node.shares_written_again");
       records.secure_shares(job.id(), [](const pb::Job&) { return true; }).value();
     });
@@ -64,7 +78,7 @@ struct Keeper {
                   [](const auto& row) { return !control::decode<pb::WorkerRecord>(row).may_have_records(); });
     if (rows.empty()) return;
     records.secure_listed().value();
-    write_lost_shares();
+    write_lost_shares([](const pb::Job& job) { return job.state() != pb::DELETED; });
     if (!write_lost(record_on_file))
       throw Failure(error(Code::unavailable, "some records are not protected yet"));
     for (const control::Entry& row : rows) {
@@ -72,7 +86,7 @@ struct Keeper {
       record.clear_may_have_records();
       const control::Transaction release{
           .conditions = {{row.key, row.modified}},
-          .puts = {{row.key, record.SerializeAsString()}, {control::kRegistryKey, ""}}};
+          .puts = {{row.key, control::encode(record)}, {control::kRegistryKey, ""}}};
       table.etcd().commit(release).value();
     }
   }
@@ -110,7 +124,7 @@ void keep_lost_records(const control::Membership& members, control::JobTable& ta
   Scope sweeps;
   sweeps.spawn([&] {
     keeper.repeat(
-        kLookInterval, [] { return 0; }, [&] { keeper.write_lost_shares(); });
+        kLookInterval, [] { return 0; }, [&] { keeper.write_lost_shares(is_shared); });
   });
   sweeps.spawn([&] { keeper.repeat(kLookInterval, names, [&] { keeper.do_without_the_removed(); }); });
   keeper.repeat(kSweepInterval, disks, [&] { keeper.write_lost(tombstone_on_file); });

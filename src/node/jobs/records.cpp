@@ -12,6 +12,7 @@
 #include "core/validation.hpp"
 #include "farsolve/control.pb.h"
 #include "farsolve/node.pb.h"
+#include "node/jobs/ended_shares.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -30,7 +31,7 @@ using control::state_to_record;
 
 // The same bytes whoever writes it, and whenever.
 pb::Job record_of(pb::Job job) {
-  job.clear_shared_with(), job.clear_pin();  // they have records of their own
+  job.clear_shared_with(), job.clear_suspended_readers(), job.clear_pin();  // they have records of their own
   if (job.state() == pb::RUNNING || job.state() == pb::QUEUED) {
     job.set_state(pb::QUEUED);
     control::resume(job);
@@ -258,7 +259,8 @@ Status Records::secure_shares(const std::string& id, const std::function<bool(co
   };
   const Status stored = members_.history().anchor(
       control::kJobs.key(id), [&](const control::Entry& entry) { return is_decided(job_in(entry)); }, put);
-  if (!stored && stored.error().code == Code::no_space && !former_reader.empty())
+  if (!stored && stored.error().code == Code::no_space && !former_reader.empty() &&
+      !members_.history().anchor(ended_share(id, former_reader, revision)))
     std::ignore = capture([&] { erase_shares_before(bucket, revision, former_reader); });
   if (!stored) {
     secure_shares_later(id);
@@ -276,8 +278,10 @@ void Records::secure_shares_later(const std::string& id) {
     sleep_for(kSharesTriedAgainAfter);
     unrecorded_shares_.erase(id);
     const auto job = table_.get(id);
-    if (job || job.error().code == Code::unavailable)
-      std::ignore = secure_shares(id, [&](const pb::Job& listed) { return listed.id() == id; });
+    if (!job && job.error().code != Code::unavailable) return;
+    const auto before = table_.etcd().commit({});
+    if (secure_shares(id, [&](const pb::Job& listed) { return listed.id() == id; }) && before)
+      std::ignore = members_.history().anchor(ended_share(id, {}, before->revision));
   });
 }
 

@@ -9,6 +9,7 @@
 #include "control/jobs/readers.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "node/jobs/ended_shares.hpp"
 #include "node/jobs/import.hpp"
 #include "node/jobs/shape.hpp"
 #include "node/jobs/table_check.hpp"
@@ -65,11 +66,18 @@ class Restorer {
       listed_[job.id()].Swap(&job);
     }
     check_table(table_, listed_);
+    if (is_in_doubt(control::last_of(inheritance_.line))) suspend_listed_shares();
     read_all_records();
     for (StoredRecord& record : import_.set_rivals_aside()) enter(record, nullptr);
     std::ranges::sort(
         jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
     inheritance_.etcd.commit({.erasures = {control::KeyRange::only(control::kMatricesAgreeKey)}}).value();
+    if (inheritance_.served_at_s > 0) {
+      const std::string time = fmt::format("{:.3f}", inheritance_.served_at_s);
+      inheritance_.etcd
+          .commit({.conditions = {{control::kServedAtKey, 0}}, .puts = {{control::kServedAtKey, time}}})
+          .value();
+    }
     table_.begin_generation(control::number_of(inheritance_.generation)).value();
     // A job gets its readers with its first write, since the next founding may ask table_is_later_than().
     for (pb::Job& job : jobs_) {
@@ -77,6 +85,12 @@ class Restorer {
     }
     table_.restore_all(std::move(jobs_)).value();
     amend({set_readers_.begin(), set_readers_.end()});
+    // Last, when the table has lost the shares that the imported workers have ended.
+    for (const auto& [id, job] : listed_) {
+      if (inheritance_.doubt.since() == 0 && !job.suspended_readers().empty())
+        amendments_.emplace_back(id,
+                                 [](pb::Job& stored) { return control::resume_readers(stored), Status(); });
+    }
     amend(amendments_);
     for (const auto& [id, item] : items_) outcome_.items.push_back(item);
     return std::move(outcome_);
@@ -89,6 +103,20 @@ class Restorer {
     for_each_index(std::ssize(amendments), kWidth, [&](Index i) {
       table_.update(amendments[i].first, amendments[i].second).value();
     }).value();
+  }
+
+  // Of the shares that this generation had.
+  bool is_in_doubt(control::Ballot generation) const { return generation < inheritance_.doubt.since(); }
+
+  void suspend_listed_shares() {
+    Amendments suspensions;
+    for (auto& [id, job] : listed_) {
+      if (!control::has_any_reader(job)) continue;
+      control::suspend_readers(job);
+      suspensions.emplace_back(id,
+                               [](pb::Job& stored) { return control::suspend_readers(stored), Status(); });
+    }
+    amend(suspensions);
   }
 
   bool counts(const StoredRecord& record) const {
@@ -208,16 +236,43 @@ class Restorer {
       return;
     outcome_.items.push_back(item_of(latest));
     if (latest.job.has_pin()) amendments_.emplace_back(job.id(), control::restoring(latest.job.pin()));
-    auto readers = control::readers_on_record(latest.job, job);
+    pb::Job wanted = control::turned_to(latest.job, job);
+    if (is_in_doubt(latest.stamp.generation())) control::suspend_readers(wanted);
+    if (inheritance_.doubt.since() == 0) control::resume_readers(wanted);
+    if (drop_former_readers(wanted, latest, listed)) {
+      // The record that says so may have gone with workers that are given up, and the table may go next.
+      const auto written = capture([&] { return write_record(store_, inheritance_, wanted, kSharesIndex); });
+      if (written) outcome_.items.push_back(item_of(written.value()));
+    }
+    const auto set_readers = [wanted](pb::Job& stored) {
+      *stored.mutable_shared_with() = wanted.shared_with();
+      *stored.mutable_suspended_readers() = wanted.suspended_readers();
+      if (wanted.other_readers().empty()) stored.clear_other_readers();
+      return Status();
+    };
+    pb::Job changed = job;
+    set_readers(changed).value();
+    if (changed.SerializeAsString() != job.SerializeAsString()) set_readers_[job.id()] = set_readers;
+  }
+
+  // Returns whether the record names any.
+  bool drop_former_readers(pb::Job& shares, const StoredRecord& record, const pb::Job* listed) {
+    const control::Users readers = control::readers_on_record(shares, shares);
+    const control::Users in_table = listed ? control::readers_on_record(*listed, *listed) : readers;
     const auto is_unlisted = [&](const std::string& reader) {
-      return listed && std::ranges::count(listed->shared_with(), reader) == 0;
+      return std::ranges::count(in_table, reader) == 0;
     };
-    if (std::ranges::any_of(readers, is_unlisted) && table_is_later_than(latest))
-      readers.erase(std::remove_if(readers.begin(), readers.end(), is_unlisted), readers.end());
-    if (std::ranges::equal(job.shared_with(), readers)) return;
-    set_readers_[job.id()] = [readers](pb::Job& stored) {
-      return *stored.mutable_shared_with() = readers, Status();
-    };
+    const bool goes_by_table = std::ranges::any_of(readers, is_unlisted) && table_is_later_than(record);
+    bool any = false;
+    for (const std::string& reader : readers) {
+      const auto ends_it = [own = ended_share(shares.id(), reader, 0), &record](const pb::EndedShare& ended) {
+        return ended.job() == own.job() && ended.reader() == own.reader() &&
+               ended.revision() > record.stamp.revision();
+      };
+      if ((goes_by_table && is_unlisted(reader)) || std::ranges::any_of(inheritance_.ended_shares, ends_it))
+        control::remove_reader(shares, reader), any = true;
+    }
+    return any;
   }
 
   // A record of an earlier generation was entered when the table's own was founded.

@@ -1,10 +1,14 @@
 #include "node/jobs/table_check.hpp"
 
 #include "control/etcd/keys.hpp"
+#include "control/etcd/pages.hpp"
+#include "control/jobs/quota.hpp"
 #include "core/validation.hpp"
 
 namespace farsolve::node {
 namespace {
+
+constexpr Index kChargesPerPage = 2000;
 
 // An ending that is not on record yet cannot be compared with one.
 bool fits_its_state(const pb::Job& job) {
@@ -56,6 +60,10 @@ void check_table(control::JobTable& table, const std::map<std::string, pb::Job>&
     queued[control::kQueue.name(entry)] = control::decode<pb::JobSummary>(entry).state();
   validate(queued == unfinished, "the queue lists the unfinished jobs");
   table.disk_demand().value();
+  std::set<std::string> charged;
+  for (const auto& [id, job] : jobs) charged.insert(control::charge_key(id));
+  for (const control::Entry& entry : read_in_pages(table.etcd(), control::kCharges.all(), kChargesPerPage))
+    validate(charged.contains(entry.key) && !is_damaged(entry), "a charge is a job's, and is whole");
   const auto matrices = capture([&] { return table.matrices().list(); });
   validate(matrices || matrices.error().code != Code::invalid, "a matrix is listed under its id");
   matrices.value();

@@ -167,6 +167,7 @@ class OrdinaryFaults(Means):
     def roll_back(self, everything: bool = False, site: str | None = None) -> None:
         nodes, copies = self.victims(voters=3, spare=site), []
         if site:
+            self.note["voters_know_until"] = self.record.now()
             self.lab.cut(site)
         for name in set(nodes) & set(self.survey()):
             self.lab.pause(name)
@@ -179,7 +180,6 @@ class OrdinaryFaults(Means):
         self.destroyed(nodes)
         self.note["rolled_back"] = nodes
         if everything:  # The stale disks come back first, with two sound voters that make them a majority.
-            self.note["rebuilt"] = bool(site)  # None of those five has the latest checkpoints.
             self.lab.heal()
             sound = sorted(set(self.voters) - set(nodes),
                            key=lambda name: (self.nodes[name].site != site, self.random.random()))

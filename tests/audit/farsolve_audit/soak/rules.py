@@ -137,13 +137,18 @@ def singular(job: Job, run: Run) -> Alarms:
 
 
 def checkpoint(job: Job, run: Run) -> Alarms:
+    """A fault excuses only the checkpoints that it took from the disks of every voter that starts first."""
+    def was_lost(a: Json, b: Json) -> bool:
+        return any(f.get("rebuilt") or a["t1"] > f.get("voters_know_until", a["t1"])
+                   for f in run.faults if f["t0"] < b["t1"] and a["t0"] < f["t1"])
+
     views = [c for c in job.alive if state(c) == "running" and acknowledges(c) and c["doc"]["attempts"]]
-    for a, b in zip(views, views[1:]):
-        back = a["doc"]["checkpoint_step"] > b["doc"]["checkpoint_step"]
-        if back and a["t1"] < b["t0"] and a["doc"]["attempts"] == b["doc"]["attempts"]:
-            restarts = [f for f in run.faults if f.get("rebuilt")]
-            if not any(f["t0"] < b["t1"] and a["t0"] < f["t1"] for f in restarts):
+    for index, b in enumerate(views):
+        for a in views[:index]:
+            back = a["doc"]["checkpoint_step"] > b["doc"]["checkpoint_step"] and a["t1"] < b["t0"]
+            if back and a["doc"]["attempts"] == b["doc"]["attempts"] and not was_lost(a, b):
                 yield "C1", "the checkpoint went back", [a, b]
+                return
 
 
 def lost_work(job: Job, run: Run) -> Alarms:

@@ -228,6 +228,7 @@ class SpecialFaults(generation_faults.GenerationFaults):
                 job, system = self.admin.fresh(), self._system("random:100:1", columns=0)
                 self.admin.ask("upload", job, system, "--example", "random", "--seed", 1, "--n", 100,
                                "--run", issued(job), via=via)
+                self.note["voters_know_until"] = self.record.now()
                 self._signal((pids[name] for name in short), signal.SIGSTOP)
                 copies = [self.copy_disk(name, "etcd") for name in short]
                 self._signal((pids[name] for name in short), signal.SIGCONT)
@@ -240,7 +241,6 @@ class SpecialFaults(generation_faults.GenerationFaults):
         self.strike("kill", self.nodes)
         self.put_back(copies)
         self.destroyed(short)
-        self.note["rebuilt"] = True
         self.lab.heal()
         self.restart([name for name in self.nodes if name not in late])
         time.sleep(20)

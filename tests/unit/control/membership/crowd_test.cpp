@@ -34,6 +34,25 @@ TEST_F(Crowd, HearsOfTheCoordinatorsCrashWhileItHoldsBackAndKeepsRunning) {
   });
 }
 
+TEST_F(Crowd, OfSendersIsMadeToWaitAndCostsNoQuorum) {
+  cluster.run([&] {
+    constexpr Index kSendersEach = 24, kCallsEach = 3;
+    cluster.etcd.set_time_per_call(Seconds(0.002));
+    const auto lost = probe_counts()["control.quorum_lost"];
+    Index refused = 0;
+    for_each_index(4 * kPerSite, 4 * kPerSite, [&](Index i) {
+      KeyValue& etcd = cluster.members(cluster.names[i]).history().believed();
+      const auto send = [&](Index) { refused += !etcd.peek({{KeyRange::only("job/dam")}}); };
+      cluster.world.node(cluster.names[i]).run([&] {
+        for_each_index(kSendersEach * kCallsEach, kSendersEach, send).value();
+      });
+    }).value();
+    EXPECT_EQ(refused, 0);
+    EXPECT_EQ(probe_counts()["control.quorum_lost"], lost);
+    EXPECT_TRUE(cluster.settled());
+  });
+}
+
 TEST_F(Crowd, JoinsPromptlyInASiteWhoseVotersAreSilent) {
   cluster.run([&] {
     const std::string site = cluster.etcd.leader().site() == "d" ? "c" : "d";

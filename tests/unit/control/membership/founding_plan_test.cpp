@@ -56,6 +56,24 @@ TEST_F(Founding, OfASecondUpgradeGivesUpTheDisksOfTheFirst) {
   }
 }
 
+TEST_F(Founding, OfASecondUpgradeWithoutTheVotersIsNotOutvotedByTheWorkersOfTheFirst) {
+  const Names added{"a3", "b2", "b3", "c2", "c3", "d2"};
+  Roster all = roster_with(added);
+  all.merge(roster_with(five));
+  answer_in_format_2(five), answer_upgraded(added, all);
+  EXPECT_EQ(plan()->witnesses, five);
+
+  for (const std::string& name : added) {
+    pb::Root& root = *survey.answers[name].mutable_standing()->mutable_root();
+    root.set_lineage("lineage"), root.set_bookmark_revision(7);
+  }
+  EXPECT_EQ(plan()->witnesses.size(), all.size()) << "the copies have done nothing since";
+  for (const std::string& name : five) survey.answers[name].mutable_standing()->set_bookmark_revision(8);
+  EXPECT_EQ(plan()->witnesses, five);
+  for (const char* name : {"a2", "b1", "c1", "d1"}) survey.answers.erase(name);
+  EXPECT_TRUE(plan()->roster.at("a1").given_up()) << "so its records stay for an import";
+}
+
 TEST_F(Founding, OfASecondUpgradeWaitsWhileOnlyTheFirstOnesDisksMakeAMajority) {
   answer_in_format_2({"a1", "d1"}), answer_upgraded({"b2", "c2"}, grown);
   for (const bool voters_have_their_disks : {true, false}) {
@@ -90,6 +108,23 @@ TEST_F(Founding, WaitsForEveryMemberIfRemovedWorkersMayHaveHadTheOtherCopies) {
   ASSERT_FALSE(plan(2));
   answer_upgraded({"c1"}, roster);
   EXPECT_FALSE(plan(2)->roster.at("d1").given_up()) << "three of the five have heard of everything";
+}
+
+TEST_F(Founding, CountsEmptyDisksTogetherWithTheAbsent) {
+  answer_upgraded({"a1", "b1", "c1"}, grown), answer({"a2", "b2", "c2"}, {});
+  ASSERT_FALSE(plan());
+  const auto without_the_dead = plan_founding(survey, {.without = {"d1"}}, 3);
+  ASSERT_FALSE(without_the_dead);
+  EXPECT_THAT(without_the_dead.error().message, HasSubstr("a2, b2, c2 have empty disks"));
+  EXPECT_EQ(plan_founding(survey, {.force = true}, 3)->unread, Names({"a2", "b2", "c2", "d1"}));
+}
+
+TEST_F(Founding, TakesNoWipedDiskForIntactBecauseAnOldRosterCallsItsWorkerNew) {
+  Roster roster = grown;
+  for (auto& [name, record] : roster) record.set_joining(name != "a1");
+  answer_upgraded({"a1", "b1", "c1"}, roster), answer({"a2", "b2"}, {});
+  ASSERT_FALSE(plan());
+  EXPECT_THAT(plan().error().message, HasSubstr("no word from c2, d1"));
 }
 
 TEST_F(Founding, GoesByALoweredFoundingWorkers) {

@@ -32,8 +32,17 @@ TEST_F(DatabaseSpace, WritesResumeByThemselvesAfterTheAlarm) {
     until([&] { return !overwrite(); });
     EXPECT_NE(overwrite().error().message.find("database space exceeded"), std::string::npos);
     Scope beside;
-    beside.spawn([&] { keep_making_room(etcd, kQuota); });
+    beside.spawn([&] { keep_making_room(etcd, kQuota, [] { return kGiB; }); });
     until([&] { return overwrite().ok(); });
+  });
+}
+
+TEST_F(DatabaseSpace, AFileIsRewrittenOnlyIfTheDiskHoldsASecond) {
+  with_etcd([&] {
+    until([&] { return !overwrite(); });
+    EXPECT_FALSE(make_room(etcd, kQuota, true, kQuota / 128));
+    EXPECT_GT(file_size(), kQuota / 2);
+    EXPECT_TRUE(make_room(etcd, kQuota, true, kGiB));
   });
 }
 

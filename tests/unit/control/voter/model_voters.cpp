@@ -34,6 +34,8 @@ class ModelVoters::Host final : public MemberHost {
 
   std::vector<pb::Seat> seats() override { return own_cluster().seats.all; }
 
+  bool can_resolve(int voter) override { return all_[voter].has_address; }
+
   pb::SeatOffer change(const SeatChange& change) override {
     take_time();
     ModelSeats& seats = own_cluster().seats;

@@ -24,6 +24,7 @@ class ModelVoters {
     world::Node& node;
     pb::DatabaseFacts disk = {};
     bool hangs = false;  // its etcd and its disk, but not its supervisor
+    bool has_address = true;
     Cluster* cluster = nullptr;
     pb::Charter charter = {};
     std::uint64_t seat = 0, leader = 0;

@@ -2,6 +2,9 @@
 
 #include <fstream>
 
+#include "control/etcd/value_checksum.hpp"
+#include "control/voter/database_space.hpp"
+#include "farsolve/etcd_upkeep.pb.h"
 #include "tests/unit/control/voter/lone_etcd.hpp"
 
 namespace farsolve::control {
@@ -78,6 +81,37 @@ TEST_F(OldDatabases, ThatEndFarBeyondTheirLatestEntryHaveNoRevision) {
     for (auto at = bytes.find(last_key); at != bytes.npos; at = bytes.find(last_key)) bytes[at + 2] ^= 1;
     std::ofstream(files.old_database()) << bytes;
     EXPECT_EQ(examine().revision(), 0);
+  });
+}
+
+TEST_F(OldDatabases, WithOneDamagedValueHaveNoRevision) {
+  block_on(loop, [&] {
+    with_member({}, [&] { commit({.puts = {{"job", with_checksum("a label")}}}).value(), write_a_chain(); });
+    ASSERT_GT(examine().revision(), 0);
+    std::ifstream file(files.old_database());
+    std::string bytes(std::istreambuf_iterator<char>(file), {});
+    for (auto at = bytes.find("a label"); at != bytes.npos; at = bytes.find("a label")) bytes[at] ^= 2;
+    std::ofstream(files.old_database()) << bytes;
+    EXPECT_EQ(examine().revision(), 0);
+  });
+}
+
+TEST_F(OldDatabases, HaveTheCommitsAfterAnAlarmWhoseEndIsOnlyInTheLog) {
+  block_on(loop, [&] {
+    const std::filesystem::path file = files.member_folder() / kEtcdDatabase, copy = folder / "with-alarm";
+    Revision last = 0;
+    with_member({}, [&] {
+      pb::etcd::Alarm alarm;
+      alarm.set_action(pb::etcd::Alarm::Action(1)), alarm.set_kind(pb::etcd::Alarm::NO_SPACE);  // raises it
+      alarm.set_member_id(1);
+      etcd.call("/etcdserverpb.Maintenance/Alarm", alarm, Seconds(60));
+      etcd.call("/etcdserverpb.Maintenance/Defragment", pb::etcd::Nothing(), Seconds(60));  // saves the file
+      copy_file(file, copy);
+      clear_alarms(etcd);
+      last = write_a_chain();
+    });
+    std::filesystem::rename(copy, file);
+    EXPECT_EQ(examine().revision(), last);
   });
 }
 

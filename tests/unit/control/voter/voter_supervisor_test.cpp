@@ -79,6 +79,36 @@ TEST_F(Supervisors, AfterAPowerCutFourWaitAndFiveFoundFromTheFreshestDisk) {
   });
 }
 
+TEST_F(Supervisors, FoundersWithTooFewSoundDatabasesWaitForAVoterThatStartsLate) {
+  run([&] {
+    const auto lagging = voters[0].disk;
+    sleep_for(Seconds(1));
+    for (int voter = 0; voter < 8; ++voter) voters[voter].node.lose_power();
+    const Index last_revision = voters[7].disk.revision();
+    voters[0].disk = voters[1].disk = voters[2].disk = lagging;
+    voters[3].disk.clear_revision(), voters[4].disk.clear_revision();
+    restart({0, 1, 2, 3, 4});
+    sleep_for(Seconds(15));
+    restart({5, 6, 7});
+    expect_all_to_vote_after_foundings(1);
+    EXPECT_EQ(seed_revision(), last_revision);
+  });
+}
+
+TEST_F(Supervisors, ASilentVoterWhoseNameHasNoAddressIsRetiredBeforeAnotherJoins) {
+  run([&] {
+    voters[7].node.lose_power(), voters[7].has_address = false;
+    voters[5].node.lose_power();
+    sleep_for(kSoon);
+    restart({0});
+    EXPECT_TRUE(voters.commit_with(6, kSoon));
+    for (const pb::Seat& seat : voters.histories()[0]->seats.all)
+      EXPECT_TRUE(seat.voter() == 0 || is_retired(seat) == (seat.voter() == 7)) << seat.voter();
+    restart({5, 7});
+    expect_all_to_vote_after_foundings(0);
+  });
+}
+
 TEST_F(Supervisors, VotersThatWereCutOffOrFrozenMoveToTheClusterThatWasFoundedWithoutThem) {
   run([&] {
     world.partition({"site0"});

@@ -1,0 +1,280 @@
+// What a recovery does about all that it cannot know: revocations, old disks, and the length of the outage.
+#include "control/jobs/matrix_use.hpp"
+#include "control/jobs/pins.hpp"
+#include "control/jobs/quota.hpp"
+#include "core/api/job_id.hpp"
+#include "core/api/token.hpp"
+#include "tests/unit/node/faults/histories.hpp"
+
+namespace farsolve::node::histories {
+namespace {
+
+class LostKnowledge : public Histories {
+ protected:
+  using Disks = std::map<std::string, world::Drive::Snapshot>;
+
+  Disks disks_of(const Names& names) {
+    Disks disks;
+    each(names, [&](world::Node& node) { disks.emplace(node.name(), node.drive().snapshot()); });
+    return disks;
+  }
+
+  void put_back(const Disks& disks) {
+    for (const auto& [name, disk] : disks) cluster.world.node(name).drive().roll_back(disk);
+  }
+
+  Result<control::Caller> caller(const std::string& user) {
+    return cluster.once_at(
+        via, [&](Worker& worker) { return worker.accounts().authenticate(token_of(user + "'s")); });
+  }
+
+  Names admitted() {
+    Names names = users;
+    std::erase_if(names, [&](const std::string& user) { return !caller(user); });
+    return names;
+  }
+
+  // Of Ann's token and Bob's share, while the few are down.
+  void end_access_unheard() {
+    for (const std::string& user : users) add_user(user, user + "'s").value();
+    solve("dam", 1), share("dam", "bob"), share("dam", "cat");
+    sleep_for(kUntilAllIsQuiet);
+    before_the_end = cluster.etcd.snapshot();
+    leave_the_few_behind();
+    change([](pb::Accounts& accounts) { control::remove_user(accounts, "ann"); }).value();
+    share("dam", "bob", false);
+  }
+
+  void renew_pin(const std::string& id, double keep_s) {
+    ask([&](Worker& worker) {
+      const auto renew = [&](pb::Job& job) {
+        return control::pin_to_change(job).set_until_s(this_runtime().cluster_time_s() + keep_s), Status();
+      };
+      worker.table().update(id, renew).value();
+      return worker.records().secure_shares(id, [](const pb::Job&) { return true; });
+    }).value();
+  }
+
+  control::Tenure tenure(const std::string& id) {
+    const pb::Job job = listed(id).value();
+    return ask([&](Worker& worker) {
+             return capture([&] {
+               const auto matrix =
+                   control::as_used_by(job, worker.table().matrices().get(control::matrix_id_of(job)));
+               return control::tenure_of(matrix, cluster.settings, control::time_for_expiry_s());
+             });
+           })
+        .value();
+  }
+
+  const Names users{"admin", "ann", "bob", "cat"};
+  Snapshot before_the_end;
+};
+
+TEST_P(LostKnowledge, AForcedRecoverySuspendsAllAccessUntilEnoughWorkersAreImported) {
+  cluster.run([&] {
+    end_access_unheard();
+    stop(most);
+    cluster.etcd.roll_back(GetParam() % 2 ? empty : before_the_end);
+    start(few), via = "a1";
+    const control::Orders orders{.without = {most.begin(), most.end()}, .token = sha256(token_of("admin's"))};
+    ask([&](Worker& worker) { return worker.records().recover(orders); }).value();
+    for (int i = 0; i < 3; i++ == 0 ? lose_the_voters() : void(import({"d2"}))) {
+      EXPECT_THAT(admitted(), ElementsAre("admin"));
+      EXPECT_THAT(listed("dam")->shared_with(), IsEmpty());
+    }
+    EXPECT_THAT(caller("bob").error().message, HasSubstr("token renew bob"));
+    import({"a2", "b2", "c2"});
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      EXPECT_THAT(admitted(), ElementsAre("admin", "bob", "cat"));
+      EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat"));
+    }
+  });
+}
+
+TEST_P(LostKnowledge, SuspendedAccessCanBeGivenAgainOrEndedForGood) {
+  cluster.run([&] {
+    end_access_unheard();
+    go_on_with_the_few();
+    change([](pb::Accounts& accounts) {
+      control::renew_token(accounts, "bob", token_id(sha256(token_of("bob's"))), 0);
+    }).value();
+    share("dam", "cat", false), share("dam", "dan");
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      EXPECT_THAT(admitted(), ElementsAre("admin", "bob"));
+      EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("dan"));
+    }
+    import(most);
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("dan"));
+  });
+}
+
+TEST_P(LostKnowledge, GivingUpAMinoritySuspendsNothing) {
+  cluster.run([&] {
+    end_access_unheard();
+    cluster.etcd.roll_back(empty), sleep_for(Seconds(10));
+    const control::Orders orders{.force = true, .token = sha256(token_of("admin's"))};
+    ask([&](Worker& worker) { return worker.records().recover(orders); }).value();
+    EXPECT_THAT(admitted(), ElementsAre("admin", "bob", "cat"));
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat"));
+  });
+}
+
+TEST_P(LostKnowledge, AWorkerThatStartsNeverAdmitsATokenThatWasRevokedWhileItWasDown) {
+  cluster.run([&] {
+    end_access_unheard();
+    each(few, &world::Node::restart), via = "a1";
+    for (const Instant end = now() + Seconds(3); now() < end; sleep_for(Seconds(0.005)))
+      ASSERT_FALSE(caller("ann"));
+    EXPECT_TRUE(caller("bob"));
+  });
+}
+
+TEST_P(LostKnowledge, AnUnshareOutlivesTheWorkersThatHadItsRecordAndThenTheVoters) {
+  cluster.run([&] {
+    end_access_unheard();
+    stop(most), start(few), via = "a1";
+    ask([&](Worker& worker) {
+      return worker.records().recover({.without = {most.begin(), most.end()}});
+    }).value();
+    sleep_for(kUntilAllIsQuiet);
+    lose_the_voters();
+    EXPECT_THAT(admitted(), ElementsAre("admin", "bob", "cat"));
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat"));
+  });
+}
+
+TEST_P(LostKnowledge, AnUnshareOnFullDisksEndsNoOtherShareAndNoPin) {
+  cluster.run([&] {
+    solve("dam", 1, 3600), renew_pin("dam", kWeekS), share("dam", "ann"), share("dam", "bob");
+    const double until_s = listed("dam")->pin().until_s();
+    const auto try_to = [&](const std::string& reader, bool shared) {
+      return cluster.once_at(via, [&](Worker& worker) { return worker.jobs().share("dam", reader, shared); })
+          .ok();
+    };
+    each(all, [](world::Node& node) { node.drive().set_taken_by_others(node.drive().space().total); });
+    for (int pages = 0; try_to("carl", pages % 2 == 0); ++pages) ASSERT_LT(pages, 100);
+    for (const char* reader : {"bob", "carl"}) ASSERT_FALSE(try_to(reader, false));
+    stop(all), cluster.etcd.roll_back(empty), start(all);
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("ann"));
+    EXPECT_GE(listed("dam")->pin().until_s(), until_s);
+  });
+}
+
+TEST_P(LostKnowledge, ADiskThatWasGivenUpCanBeImportedGenerationsLater) {
+  cluster.settings.founding_workers = 5;
+  cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet);
+    leave_the_few_behind();
+    const std::string x = solve("dam", 1);
+    stop(most);
+    const Disks disks = disks_of(most);
+    each(most, &world::Node::wipe);
+    go_on_with_the_few();
+    start(most), sleep_for(kTimeToCollect), lose_the_voters(), lose_the_voters();
+    stop(most), put_back(disks), start(most), sleep_for(kTimeToCollect);
+    import(most);
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
+TEST_P(LostKnowledge, WorkersFromBeforeAReturnToCopiesDoNotOutvoteItIfTheVotersAreLostToo) {
+  cluster.run([&] {
+    each(all, &world::Node::wipe);
+    cluster.etcd.roll_back(empty);
+    start(few), solve("first", 1), stop(few);
+    const Snapshot voters = cluster.etcd.snapshot();
+    const Disks copies = disks_of(few);
+    cluster.etcd.roll_back(voters);
+    start(few), start(most), sleep_for(kTimeToCollect), stop(all);
+
+    put_back(copies), cluster.etcd.roll_back(voters), start(few);
+    const std::string x = solve("between", 2);
+    stop(few), cluster.etcd.roll_back(empty), start(all);
+    EXPECT_EQ(x_of("between"), x);
+  });
+}
+
+TEST_P(LostKnowledge, AnOutageThatLosesEveryVoterDoesNotCountAgainstAPin) {
+  cluster.run([&] {
+    const std::string x = solve("dam", 1, 900);
+    sleep_for(Seconds(300));
+    stop(all), cluster.etcd.roll_back(empty), sleep_for(Seconds(1500)), start(all);
+    sleep_for(kTimeToCollect);
+    EXPECT_TRUE(tenure("dam").pinned);
+    expect_close(solve_load_case("wind", "dam", 1), x);
+    sleep_for(Seconds(400));
+    EXPECT_FALSE(tenure("dam").pinned);
+  });
+}
+
+TEST_P(LostKnowledge, AnImportKeepsThePinsThatItsWorkersRenewed) {
+  cluster.run([&] {
+    solve("common", 1, 600);
+    leave_the_few_behind();
+    solve("new", 2, 600), solve("rival", 3, 600);
+    for (const char* id : {"common", "new", "rival"}) renew_pin(id, kWeekS);
+    go_on_with_the_few();
+    solve("rival", 4), sleep_for(kUntilAllIsQuiet);
+    const std::string kept_as = import(most).at(0).kept_as.at(0);
+    lose_the_voters(), sleep_for(Seconds(900));
+    for (const std::string& id : Names{"common", "new", kept_as}) EXPECT_TRUE(tenure(id).pinned) << id;
+    expect_close(solve_load_case("wind", kept_as, 3), x_of(kept_as));
+  });
+}
+
+TEST_P(LostKnowledge, EitherUploadOfOneIdShowsItsOwnEviction) {
+  cluster.run([&] {
+    leave_the_few_behind();
+    solve("dam", 1);
+    go_on_with_the_few();
+    solve("dam", 2);
+    Names ids{import(most).at(0).kept_as.at(0), "dam"};
+    if (GetParam() % 2) std::ranges::reverse(ids);
+    for (const std::string& id : ids) {
+      EXPECT_TRUE(tenure(id).stored) << id;
+      const std::string bucket = listed(id)->matrix().bucket();
+      ask([&](Worker& worker) {
+        for (const std::string& name : all)
+          EXPECT_TRUE(worker.table().matrices().record_erasure(bucket, Portion::everything, name, 3,
+                                                               cluster.settings));
+        return Status();
+      }).value();
+      EXPECT_FALSE(tenure(id).stored) << id;
+      cluster.etcd.roll_back(cluster.etcd.snapshot()), sleep_for(kUntilAllIsQuiet);
+      EXPECT_FALSE(tenure(id).stored) << id;
+    }
+  });
+}
+
+TEST_P(LostKnowledge, DamageToAJobOrItsChargeInTheOnlyDatabaseChangesNothing) {
+  cluster.run([&] {
+    System system("dam", 24, 1);
+    system.submission.label = "a label", system.submission.group = "a-group";
+    submit(system), x_of("dam"), sleep_for(kUntilAllIsQuiet);
+    const auto told = [&] {
+      const pb::Job job = listed("dam").value();
+      return std::tuple(
+          job.label(), job.group(), job.timing().solve_s(),
+          ask([](Worker& worker) { return worker.table().usage(kFirstAdmin); })->stored_bytes());
+    };
+    const auto sound = told();
+    ASSERT_EQ(std::get<0>(sound), "a label");
+    for (const std::string place : {"a label", "a-group", "\x04", ""}) {
+      Snapshot copy = cluster.etcd.snapshot();
+      copy.damage(place.empty() ? control::charge_key("dam") : control::kJobs.key("dam"),
+                  [&](pb::etcd::Entry& entry) {
+                    std::string& value = *entry.mutable_value();
+                    const std::size_t at = place.empty() ? value.size() - 1 : value.find(place);
+                    if (at != value.npos) value[at] ^= 2;
+                  });
+      cluster.etcd.roll_back(copy), sleep_for(3 * kUntilAllIsQuiet);
+      EXPECT_EQ(told(), sound) << place;
+    }
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostKnowledge, testing::Range(1, 3));
+
+}  // namespace
+}  // namespace farsolve::node::histories
