@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/rows/parallel.hpp"
+#include "core/api/put_off.hpp"
 #include "core/headroom.hpp"
 #include "core/probe.hpp"
 
@@ -65,6 +66,7 @@ Failover::Failover(const std::vector<Endpoint>& endpoints, Login login, Reach re
 Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
   std::optional<Instant> failing_since;
   Instant outage_since = Instant::max();
+  std::shared_ptr<void> patience;
   for (Index failures = 0;; ++failures) {
     if (stop_.stop_requested()) throw Stopped();
     check_headroom(0);
@@ -84,6 +86,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     if (settled) return answer;
 
     probe("client.failed_over");
+    if (!patience && is_put_off(answer.error())) patience = ride_out_outages();
     if (!failing_since) failing_since = now();
     if (choice.outage) {
       outage_since = std::min({outage_since, started, chosen - *choice.outage});

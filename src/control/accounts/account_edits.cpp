@@ -77,10 +77,16 @@ void spare_first_admin(const std::string& name) {
   throw Failure(error(Code::invalid, "the user {} is always an admin; revoke its tokens instead", name));
 }
 
-// Takes the rights that `other` has seen taken more often. A removal counts as once.
+// Takes the rights that `other` has seen taken more often. A removal counts as once, but not against a
+// newcomer of that name, who has lost no token by it.
 bool demote_too(pb::Accounts& accounts, const pb::Accounts& other) {
   std::map<std::string_view, std::pair<std::int64_t, std::int64_t>> losses;
-  for (const std::string& name : other.former_names()) losses[name] = {1, 1};
+  const std::set<std::string_view> removed(other.former_names().begin(), other.former_names().end()),
+      reused(accounts.former_names().begin(), accounts.former_names().end());
+  for (const pb::User& user : accounts.users()) {
+    if (user.lost_a_token() && removed.contains(user.name()) && !reused.contains(user.name()))
+      losses[user.name()] = {1, 1};
+  }
   for (const pb::User& user : other.users()) losses[user.name()] = {user.demotions(), user.model_bans()};
   bool any = false;
   for (pb::User& user : *accounts.mutable_users()) {
@@ -124,8 +130,7 @@ bool has_expired(double expires_at_s) {
 }
 
 bool retire_too(pb::Accounts& accounts, const pb::Accounts& other) {
-  const bool demoted = demote_too(accounts, other);
-  if (std::ranges::equal(accounts.retired(), other.retired())) return demoted;
+  if (std::ranges::equal(accounts.retired(), other.retired())) return demote_too(accounts, other);
   std::set<std::string> known(accounts.retired().begin(), accounts.retired().end());
   const int before = accounts.retired_size();
   for (const std::string& start : other.retired()) {
@@ -133,7 +138,7 @@ bool retire_too(pb::Accounts& accounts, const pb::Accounts& other) {
     accounts.add_retired(start);
     drop_tokens(accounts, start);
   }
-  return demoted || accounts.retired_size() > before;
+  return demote_too(accounts, other) || accounts.retired_size() > before;
 }
 
 bool complete_removal(pb::Accounts& accounts, const std::string& name) {

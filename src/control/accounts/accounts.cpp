@@ -151,6 +151,10 @@ Result<Caller> Accounts::authenticate(std::string_view token, Purpose purpose) {
     const auto caller = recognise(token);
     if (is_good(caller)) return *caller;
     members_.quorum().check().value();
+    if (caller && !caller->suspended && caller->expires_at_s > this_runtime().confirmed_time_s())
+      throw Failure(
+          error(Code::unavailable,
+                "by this worker's clock the token has expired, but too few others confirm its time"));
     if (caller)
       throw Failure((caller->suspended ? suspension_of : expiry_of)(*caller, token_id(sha256(token))));
     throw Failure(error(Code::unauthenticated, "the token is unknown, or has been revoked; ask an admin"));
@@ -249,6 +253,9 @@ Names Accounts::restore(const Inheritance& inheritance) {
   if (latest.version() == 0 && inheritance.doubt.ordered_by().empty()) return {};
   if (inheritance.doubt.since() > latest.suspended_in()) add_founder(latest, founding_token_);
   follow_doubt(latest, inheritance.doubt);
+  // Every import looks at all the records again, even if another has brought the news of the removal.
+  if (!inheritance.imports.empty())
+    removed.insert(latest.former_names().begin(), latest.former_names().end());
   std::erase_if(removed, [&](const std::string& name) { return complete_removal(latest, name); });
   latest.DiscardUnknownFields();
   latest.set_version(

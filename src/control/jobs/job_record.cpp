@@ -5,6 +5,7 @@
 #include <map>
 
 #include "control/etcd/keys.hpp"
+#include "control/etcd/pins_key.hpp"
 #include "control/jobs/job_table.hpp"
 #include "control/jobs/matrix_use.hpp"
 #include "control/jobs/provisional.hpp"
@@ -269,6 +270,7 @@ class Rewrite {
                            Transaction& transaction) {
     Transaction own = draft.also;
     keep_lists_in_step(record.has_job() ? std::optional(record.job()) : std::nullopt, *draft.job, own);
+    if (pins_matrix(*draft.job) > pins_matrix(record.job())) own.puts.push_back({kPinsKey, ""});
     *record.mutable_job() = *draft.job;
     record.set_version(record.version() + 1);
     record.add_marks(this_runtime().random());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/digest.hpp"
+
 namespace farsolve::control {
 namespace {
 
@@ -20,6 +22,43 @@ std::optional<pb::Doubt> next_doubt(pb::Doubt doubt, Ballot generation, const Fo
   return doubt.since() == 0 ? std::nullopt : std::optional(doubt);
 }
 
+std::uint64_t item_of_absence(const std::string& worker, Ballot founded_on) {
+  return checksum(fmt::format("absent/{:x}/{}", founded_on, worker));
+}
+
+bool has_item(const pb::Root& root, std::uint64_t item) {
+  return std::ranges::binary_search(root.items(), item);
+}
+
+// Who was absent from each founding, for as long as one of those has not been a witness since.
+void note_absences(pb::Root& root, const pb::Root& earlier, const FoundingPlan& plan) {
+  const auto is_absent = [&](const std::string& name) { return !plan.witnesses.contains(name); };
+  for (const Ballot base : earlier.line()) {
+    Names absent = Electorate(plan.roster).all_but({});
+    std::erase_if(absent, [&](const std::string& name) {
+      return base == last_of(earlier.line()) ? !is_absent(name)
+                                             : !has_item(earlier, item_of_absence(name, base));
+    });
+    if (std::ranges::none_of(absent, is_absent)) continue;
+    for (const std::string& name : absent) root.add_items(item_of_absence(name, base));
+  }
+}
+
+// Workers that were removed while they were down cannot know it.
+bool was_founded_by_the_removed(const pb::Root& root, const std::string& worker, const pb::Standing& disk) {
+  const Roster roster = roster_in(disk.roster());
+  Names absent;
+  bool has_removed_founder = false;
+  for (const auto& [name, record] : roster) {
+    if (!has_item(root, item_of_worker(name)) ||
+        has_item(root, item_of_absence(name, last_of(disk.root().line()))))
+      absent.insert(name);
+    else
+      has_removed_founder |= record.removed();
+  }
+  return has_removed_founder && absent.contains(worker) && Electorate(roster).check_can_confirm(absent);
+}
+
 }  // namespace
 
 void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, const FoundingPlan& plan,
@@ -30,6 +69,7 @@ void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, c
   if (const auto doubt = next_doubt(earlier.doubt(), generation, plan, orders, imported))
     *root.mutable_doubt() = *doubt;
 
+  note_absences(root, earlier, plan);
   std::map<std::string, Ballot> unread;
   for (const pb::UnreadDisk& disk : earlier.unread_disks()) {
     if (!imported.contains(disk.worker())) unread[disk.worker()] = disk.before();
@@ -43,6 +83,7 @@ void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, c
 
 bool is_unread_by(const pb::Root& root, const std::string& worker, const pb::Standing& disk) {
   if (!has_past(disk)) return false;
+  if (disk.has_root() && was_founded_by_the_removed(root, worker, disk)) return true;
   // It has gone on in the earlier format, from a copy.
   if (!disk.has_root() && disk.lineage() == root.lineage() &&
       disk.bookmark_revision() > root.bookmark_revision())

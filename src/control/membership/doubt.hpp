@@ -10,9 +10,10 @@
 //    give each again.
 // 2. Later roots keep the doubt until so many of those disks are imported that the rest are a minority.
 // 3. Such a disk joins no later generation but by an import, even if its worker has had another since.
+// 4. Nor does a disk whose roster shows that workers who had been removed have founded without the members.
 namespace farsolve::control {
 
-// Fills in all of that for the root of a new generation.
+// Fills in all of that, with items that are yet to be sorted, for the root of a new generation.
 void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, const FoundingPlan& plan,
                       const Orders& orders);
 

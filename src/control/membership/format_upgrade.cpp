@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/etcd/keys.hpp"
+#include "control/voter/published_sites.hpp"
 #include "core/probe.hpp"
 #include "farsolve/history.pb.h"
 
@@ -18,13 +19,15 @@ std::optional<Error> FormatUpgrade::obstacle() {
   if (generation.modified == 0 || format >= kDataFormat) return std::nullopt;
 
   Revision latest = 0;
-  const Outcome beats = etcd_.commit({.reads = {{kBeats.all()}}}).value();
+  const Outcome beats = etcd_.commit({.reads = {{kBeats.all()}, {KeyRange::only(kSitesKey)}}}).value();
   for (const Entry& beat : beats.reads[0]) latest = std::max(latest, beat.modified);
   if (std::exchange(last_beat_, latest) != latest) last_beat_at_ = now();
   Transaction raise;
   raise.conditions.push_back({kGenerationKey, generation.modified});
   raise.puts.push_back({kGenerationKey, encode(decode<pb::Generation>(generation))});
-  if (asked_at - last_beat_at_ >= silence_ && etcd_.commit(raise)->held) {
+  // No earlier release's voters write that. Their cluster may only be starting, or have gone back to copies.
+  const bool are_voters_upgraded = beats.single(1).modified != 0;
+  if (are_voters_upgraded && asked_at - last_beat_at_ >= silence_ && etcd_.commit(raise)->held) {
     probe("control.format_raised");
     spdlog::info("The cluster's etcd is now in data format {}", kDataFormat);
     return std::nullopt;
@@ -32,7 +35,7 @@ std::optional<Error> FormatUpgrade::obstacle() {
   return error(
       Code::unavailable,
       "The cluster's etcd is in data format {}, and this farsolve writes {}. It joins once no worker "
-      "of the earlier release has run for {:.0f} s. Stop them all, and upgrade them.",
+      "of the earlier release has run for {:.0f} s. Stop them all, and upgrade them and the voters.",
       format, kDataFormat, silence_.count());
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
+#include "control/etcd/pins_key.hpp"
 #include "control/membership/membership_state.hpp"
 #include "control/voter/published_sites.hpp"
 #include "core/probe.hpp"
@@ -28,7 +29,7 @@ Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
 
 std::vector<Entry> facts_in(const Outcome& look) {
   std::vector<Entry> facts = look.reads[1];
-  std::erase_if(facts, [](const Entry& entry) { return entry.key == kDisksKey; });
+  std::erase_if(facts, [](const Entry& entry) { return entry.key == kDisksKey || entry.key == kPinsKey; });
   return facts;
 }
 
@@ -127,7 +128,7 @@ void Membership::State::look() {
   if (!joined && role_.inherited()) leave_inherited_role();
   stay_listed(asks_for_jobs && !seen.reads[reads.size() - 1].empty());
   seen_to_ = std::max(seen_to_, compete(reported));
-  if (joined) history.note_service();
+  if (joined && entry_at(kPinsKey, cluster).modified != 0) history.note_service();
 }
 
 // One voter's word will do while it repeats what the others have confirmed. The revision, the heartbeat and

@@ -190,6 +190,14 @@ HttpReply Api::recover(const HttpRequest& request) {
                              parameter(request, "import")));
   const control::Orders orders{names_in(request, "without"), forced, names_in(request, "import"),
                                sha256(request.token)};
+  // While the voters wait, nothing else gets the cluster going again.
+  if (!quorum.recovering && !orders.without.empty()) {
+    std::vector<Member> workers = worker_.members().member_snapshot()->workers;
+    const bool takes_jobs = check_may_take_jobs(site_sizes(workers)).ok();
+    std::erase_if(workers, [&](const Member& one) { return !one.live && orders.without.contains(one.name); });
+    if (const Status then = check_may_take_jobs(site_sizes(workers)); takes_jobs && !then)
+      throw Failure(error(Code::conflict, "without those workers, {}", then.error().message));
+  }
   request.check_client_waits();
   std::vector<Conflict> conflicts;
   const std::vector<std::string> jobs = worker_.records().recover(orders, &conflicts).value();

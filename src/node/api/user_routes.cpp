@@ -11,6 +11,7 @@ namespace farsolve::node {
 namespace {
 
 constexpr Index kMaxAuditEntries = 10'000;
+constexpr Seconds kTimeToConfirmClock{10};
 
 Json amounts(Json stored_bytes, Json unfinished_jobs) {
   return {{"stored_bytes", stored_bytes}, {"unfinished_jobs", unfinished_jobs}};
@@ -27,7 +28,13 @@ Json token_document(const pb::Token& token) {
 
 double expiry_after(const std::string& lifetime) {
   const double lifetime_s = parse_lifetime(lifetime).value();
-  return lifetime_s == 0 ? 0 : this_runtime().cluster_time_s() + lifetime_s;
+  if (lifetime_s == 0) return 0;
+  for (const Instant end = now() + kTimeToConfirmClock; now() < end; sleep_for(kTimeToConfirmClock / 50)) {
+    const double now_s = this_runtime().cluster_time_s();
+    if (this_runtime().confirmed_time_s() >= now_s) return now_s + lifetime_s;
+  }
+  throw Failure(
+      error(Code::unavailable, "too few workers' clocks agree to set a token's expiry; start the others"));
 }
 
 Json user_document(const pb::User& user) {

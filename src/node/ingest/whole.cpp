@@ -1,4 +1,5 @@
 // A small job that comes in one request: its upload is opened, filled and sealed here.
+#include "core/api/put_off.hpp"
 #include "core/probe.hpp"
 #include "node/ingest/uploads.hpp"
 
@@ -58,7 +59,8 @@ Result<pb::Job> Uploads::submit(const Submission& submission, const Buffer& numb
     for_each_part([&](Part& part) { store_matrix_part(to, part, {}); },
                   [&](Part& part) { store_part(to, part, "rhs", {}, members_.self().name); });
     probe("node.submitted_whole");
-    return commit(submission, &open_job).value();
+    const auto job = commit(submission, &open_job);
+    return job ? job.value() : throw Failure(as_put_off(job.error()));
   });
 }
 

@@ -63,14 +63,20 @@ const StoredRecord* latest_before(std::uint64_t revision, std::span<const Stored
   return latest;
 }
 
-// The cluster's own may be later only because it has made up for the outage.
-void merge_pin(pb::Job& shares, const pb::Pin& imported) {
+// The longer pin wins, since times of two histories do not order their changes. But a pin that the cluster
+// has given up since stays so.
+void merge_pin(pb::Job& shares, const pb::Job& job, const pb::Pin& imported) {
+  const double from_s =
+      control::has_ended(job.state()) ? job.timing().ended_at_s() : this_runtime().cluster_time_s();
+  const double until_s = shares.has_pin()             ? shares.pin().until_s()
+                         : job.options().keep_s() > 0 ? from_s + job.options().keep_s()
+                                                      : 0;
+  const double changed_at_s = shares.pin().changed_at_s();
+  if (imported.until_s() <= until_s || (until_s == 0 && changed_at_s > imported.changed_at_s())) return;
   pb::Pin& own = *shares.mutable_pin();
-  if (imported.changed_at_s() > own.changed_at_s()) {
-    own = imported;
-  } else if (own.until_s() > 0 && imported.until_s() > own.until_s()) {
-    own.set_until_s(imported.until_s()), own.set_held(own.held() || imported.held());
-  }
+  own.set_until_s(imported.until_s());
+  own.set_held(own.held() || imported.held());
+  own.set_changed_at_s(std::max(changed_at_s, imported.changed_at_s()));
 }
 
 }  // namespace
@@ -137,7 +143,10 @@ void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& 
   pb::Job merged = control::turned_to((ours ? ours : their_last)->job, job);
   if ((ours ? ours : their_last)->stamp.generation() < inheritance_.doubt.since())
     control::suspend_readers(merged);
-  if (their_last->job.has_pin()) merge_pin(merged, their_last->job.pin());
+  if (const auto own = table_.find(job.id()); own != table_.end() && is_same_job(own->second, job)) {
+    own->second.has_pin() ? void(*merged.mutable_pin() = own->second.pin()) : merged.clear_pin();
+  }
+  merge_pin(merged, job, their_last->job.pin());
   for (const StoredRecord& record : theirs) {
     const StoredRecord* common = latest_before(record.stamp.revision(), known, job);
     for (const std::string& reader : control::readers_on_record(merged, job)) {

@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "control/etcd/keys.hpp"
+#include "control/etcd/pins_key.hpp"
+#include "control/jobs/matrix_use.hpp"
 #include "control/jobs/pins.hpp"
 #include "control/jobs/readers.hpp"
 #include "core/probe.hpp"
@@ -72,12 +75,7 @@ class Restorer {
     std::ranges::sort(
         jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
     inheritance_.etcd.commit({.erasures = {control::KeyRange::only(control::kMatricesAgreeKey)}}).value();
-    if (inheritance_.served_at_s > 0) {
-      const std::string time = fmt::format("{:.3f}", inheritance_.served_at_s);
-      inheritance_.etcd
-          .commit({.conditions = {{control::kServedAtKey, 0}}, .puts = {{control::kServedAtKey, time}}})
-          .value();
-    }
+    restore_time_of_service();
     table_.begin_generation(control::number_of(inheritance_.generation)).value();
     // A job gets its readers with its first write, since the next founding may ask table_is_later_than().
     for (pb::Job& job : jobs_) {
@@ -103,6 +101,17 @@ class Restorer {
     for_each_index(std::ssize(amendments), kWidth, [&](Index i) {
       table_.update(amendments[i].first, amendments[i].second).value();
     }).value();
+  }
+
+  void restore_time_of_service() {
+    if (std::ranges::any_of(jobs_, control::pins_matrix) ||
+        std::ranges::any_of(std::views::values(listed_), control::pins_matrix))
+      inheritance_.etcd.commit({.puts = {{control::kPinsKey, ""}}}).value();
+    if (inheritance_.served_at_s == 0) return;
+    const std::string time = fmt::format("{:.3f}", inheritance_.served_at_s);
+    inheritance_.etcd
+        .commit({.conditions = {{control::kServedAtKey, 0}}, .puts = {{control::kServedAtKey, time}}})
+        .value();
   }
 
   // Of the shares that this generation had.

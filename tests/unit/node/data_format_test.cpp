@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control/etcd/keys.hpp"
+#include "control/voter/published_sites.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -104,6 +105,9 @@ TEST_F(SolvedJob, IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWo
     ASSERT_FALSE(working);
     EXPECT_THAT(working.error().message, HasSubstr("etcd is in data format 1"));
 
+    sleep_for(Seconds(60));
+    EXPECT_EQ(latest_write(), before) << "nor while the voters are of the earlier release";
+    commit({.puts = {{control::kSitesKey, "\na\nb\nc\nd\n"}}});
     EXPECT_EQ(cluster.result("c1", "job").value(), answer);
     EXPECT_EQ(format_of_record(stored(control::kGenerationKey)), kDataFormat);
   });

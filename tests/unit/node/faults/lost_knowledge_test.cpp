@@ -223,6 +223,47 @@ TEST_P(LostKnowledge, AnImportKeepsThePinsThatItsWorkersRenewed) {
   });
 }
 
+TEST_P(LostKnowledge, AnImportShortensNoPinOfTheCluster) {
+  cluster.run([&] {
+    solve("dam", 1, kWeekS);
+    leave_the_few_behind(), renew_pin("dam", 1);
+    go_on_with_the_few(), sleep_for(kUntilAllIsQuiet), import(most);
+    EXPECT_TRUE(tenure("dam").pinned);
+  });
+}
+
+TEST_P(LostKnowledge, ASecondImportNeitherGivesANewcomerTheJobsOfANameNorTakesRights) {
+  cluster.run([&] {
+    add_user("admin", "admin's").value();
+    stop({"d2"});
+    ask([](Worker& worker) { return worker.records().recover({.without = {"d2"}}); }).value();
+    leave_the_few_behind();
+    add_user("bob", "the first Bob's").value(), solve("bob/secret", 1);
+    change([](pb::Accounts& accounts) { control::remove_user(accounts, "bob"); }).value();
+    go_on_with_the_few();
+    add_user("bob", "bob's").value();
+    change([](pb::Accounts& accounts) { control::allow_models(accounts, "bob", true); }).value();
+    for (const Names& names : {Names{"a2", "b2", "c2", "d1"}, Names{"d2"}}) {
+      import(names);
+      EXPECT_FALSE(listed("bob/secret"));
+      EXPECT_TRUE(caller("bob")->sends_models);
+    }
+  });
+}
+
+TEST_P(LostKnowledge, MembersKeepTheirJobsForAnImportIfRemovedWorkersHaveFoundedWithoutThem) {
+  cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet), stop(most);
+    for (const std::string& name : most)
+      ask([&](Worker& worker) { return worker.members().remove(name); }).value();
+    const std::string x = solve("dam", 1);
+    stop(few), cluster.etcd.roll_back(empty), start(most), sleep_for(3 * kUntilAllIsQuiet), via = "a2";
+    if (GetParam() % 2) lose_the_voters();
+    start(few), sleep_for(kTimeToCollect), import(few);
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
 TEST_P(LostKnowledge, EitherUploadOfOneIdShowsItsOwnEviction) {
   cluster.run([&] {
     leave_the_few_behind();
