@@ -13,6 +13,7 @@ from farsolve_audit.trial import Trial
 from farsolve_lab import Cluster, Json, System, wait_until
 
 HOUR_S = 3600
+AHEAD_HOURS = 48  # of the kernel's clock: behind it, faketime breaks timers that have absolute deadlines
 
 
 def times_logged(cluster: Cluster, words: str) -> int:
@@ -93,19 +94,19 @@ def test_bits_flipped_in_messages_are_noticed_and_never_give_a_wrong_answer(tria
     assert all(job["attempts"] == ["solved"] for job in outcomes), "a flip got as far as the gate"
 
 
-def skew_clocks(trial: Trial, first: str, hours_from_first: dict[str, int]) -> None:
-    """All are ahead of the kernel's clock: behind it, faketime breaks timers that have absolute deadlines."""
-    def start(name: str, hours: int) -> None:
-        preload(trial.cluster, name, FAKETIME, FAKETIME=f"+{(48 + hours) * HOUR_S}",
-                FAKETIME_DONT_FAKE_MONOTONIC=1)
+def start_with_clock(cluster: Cluster, name: str, hours: int) -> None:
+    preload(cluster, name, FAKETIME, FAKETIME=f"+{(AHEAD_HOURS + hours) * HOUR_S}",
+            FAKETIME_DONT_FAKE_MONOTONIC=1)
 
+
+def skew_clocks(trial: Trial, first: str, hours_from_first: dict[str, int]) -> None:
     trial.cluster.kill(*trial.cluster.workers())
-    start(first, 0)
+    start_with_clock(trial.cluster, first, 0)
     wait_until_it_serves(trial.cluster, first)
     wait_until(lambda: trial.cluster.run("cluster", json=True, via=first).json.get("coordinator") == first,
                f"{first} to coordinate")
     for name, hours in hours_from_first.items():
-        start(name, hours)
+        start_with_clock(trial.cluster, name, hours)
     wait_until(lambda: times_logged(trial.cluster, "off the cluster's time") >= len(hours_from_first),
                "the workers to notice their clocks")
     wait_until(lambda: is_whole(trial.recorder), "the workers to return")
@@ -138,18 +139,19 @@ def test_clocks_that_are_hours_apart_harm_neither_jobs_nor_their_figures(trial: 
         check_seconds(trial.cluster.status(job_id), time.monotonic() - began)
 
 
-@pytest.mark.parametrize("hours", [-0.5, 5])  # any slower, and no certificate is valid yet
+@pytest.mark.parametrize("hours", [-5, 5])
 def test_one_wrong_clock_among_a_bare_majority_begins_no_pin(new_cluster: NewCluster, example: Example,
-                                                             hours: float) -> None:
+                                                             hours: int) -> None:
     cluster, system = new_cluster(workers=5), example("random", 50)
     back = cluster.workers()[1:4]
     cluster.solve(system)
     cluster.kill(*cluster.workers())
     cluster.wipe(*cluster.voters())
-    preload(cluster, back[0], FAKETIME, FAKETIME=f"{hours * HOUR_S:+.0f}", FAKETIME_DONT_FAKE_MONOTONIC=1)
-    cluster.restart(*cluster.voters(), *back[1:])
+    cluster.restart(*cluster.voters())
+    for worker in back:
+        start_with_clock(cluster, worker, hours if worker == back[0] else 0)
     for worker in back:
         wait_until_it_serves(cluster, worker)
     for seed, worker in enumerate(reversed(back), 2):
         matrix = cluster.solve(example("random", 50, seed), keep="1h", via=worker)["matrix"]
-        assert matrix["kept_until_s"] == pytest.approx(time.time() + HOUR_S, abs=600)
+        assert matrix["kept_until_s"] == pytest.approx(time.time() + (AHEAD_HOURS + 1) * HOUR_S, abs=600)
