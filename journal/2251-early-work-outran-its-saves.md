@@ -11,4 +11,4 @@
 **Cost.** None for an attempt that has its panels within a third of the budget.
 
 **What cannot be kept.** Lost work is wall time, and includes the 3.5 s in which a fault is noticed. If a machine is so starved that one strip takes the rest of a small budget, no checkpoint between strips helps.
-Faults that come less than the budget apart may each cost all that was done since the last, so the promise allows no progress then. Those further apart were settled in [1530](1530-keeping-the-ten-minutes-or-refusing.md).
+Faults that come less than the budget apart may each cost all that was done since the last, so the promise allows no progress then. For those further apart, see [2257](2257-a-power-cut-cost-more-than-the-budget.md).

@@ -429,3 +429,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2256 [Three tests of jobs had been weakened](2256-three-tests-of-jobs-had-been-weakened.md)
 - 2210 [Ending a group took a job of another](2210-ending-a-group-took-a-job-of-another.md)
 - 2359 [One wrong clock among a bare majority ended new pins and tokens](2359-one-wrong-clock-among-a-bare-majority-ended-new-pins-and-tokens.md)
+- 2257 [A power cut cost more than the budget, and repeated faults still held a job up](2257-a-power-cut-cost-more-than-the-budget.md)

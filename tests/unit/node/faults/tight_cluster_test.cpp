@@ -195,6 +195,18 @@ TEST_F(LostWork, StaysWithinTheBudgetOnTheSmallestDisksThatTakeALongJob) {
   });
 }
 
+TEST_F(LostWork, StaysWithinTheBudgetThroughAPowerCut) {
+  cluster.run([&] {
+    start(1);
+    ASSERT_TRUE(eventually([&] { return job().progress().step() > 28; }, Seconds(2000)));
+    for (world::Node& node : cluster.world.nodes()) node.lose_power();
+    for (world::Node& node : cluster.world.nodes()) node.restart();
+    EXPECT_TRUE(gets_solved());
+    ASSERT_FALSE(job().recoveries().empty());
+    EXPECT_LE(job().recoveries(0).lost_work_s(), kBudgetS);
+  });
+}
+
 // Each fault may cost the budget. Half as much is left after each, and those three halves would do for a
 // step.
 TEST_F(LostWork, LetsAJobGetOnBetweenFaultsThatAreOverABudgetApart) {
