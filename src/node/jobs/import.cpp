@@ -143,7 +143,9 @@ void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& 
   pb::Job merged = control::turned_to((ours ? ours : their_last)->job, job);
   if ((ours ? ours : their_last)->stamp.generation() < inheritance_.doubt.since())
     control::suspend_readers(merged);
-  if (const auto own = table_.find(job.id()); own != table_.end() && is_same_job(own->second, job)) {
+  if (const auto own = table_.find(job.id());
+      own != table_.end() && is_same_job(own->second, job) &&
+      (!ours || own->second.pin().changed_at_s() > merged.pin().changed_at_s())) {
     own->second.has_pin() ? void(*merged.mutable_pin() = own->second.pin()) : merged.clear_pin();
   }
   merge_pin(merged, job, their_last->job.pin());
