@@ -6,7 +6,7 @@ import pytest
 from farsolve_audit.soak.evidence import Run
 from farsolve_audit.soak.held_rules import HELD_RULES
 from farsolve_audit.soak.matrix_rules import MATRIX_RULES
-from farsolve_audit.soak.rules import unattended
+from farsolve_audit.soak.rules import checkpoint, unattended
 
 
 def call(line, job, **more):
@@ -61,3 +61,13 @@ TOP, COMMIT = call("upload --run new --share 0/2", "ann/a"), call("commit --run 
 def test_a_rule_tells_a_broken_promise_from_a_kept_one(promise, kept, failed):
     assert broken(*kept) == []
     assert broken(*failed) == [promise]
+
+
+@pytest.mark.parametrize("step, alarms", [(3, 0), (2, 1)])
+def test_rolled_back_voters_excuse_only_the_checkpoints_that_their_copies_lack(step, alarms):
+    views = [call("status", "ann/a", t0=at, t1=at + 1,
+                  doc=dict(state="running", acknowledged=True, attempts=["dense"], checkpoint_step=reached))
+             for at, reached in [(0, 3), (20, 7), (60, step)]]
+    run = Run(Path(), [dict(kind="start", settings={}), *views,
+                       dict(kind="fault", t0=5, t1=50, voters_know_until=10)])
+    assert len(list(checkpoint(run.jobs["ann/a"], run))) == alarms

@@ -366,6 +366,10 @@ def test_a_load_case_begins_again_if_rebuilt_voters_have_lost_its_upload(
         wait_until(lambda: all(f"/jobs/{each}/{route}: unavailable" in cluster.log_tails(1000)
                                for each in ("command", "call")), "both commits to be put off")
         cluster.wipe(*cluster.voters())
+        if route == "submit":  # longer than a command waits that has begun nothing
+            via = next(name for name in cluster.workers() if name not in holders)
+            wait_until(lambda: cluster.request("GET", "/v1/health", via=via).json["without_quorum_s"] > 20,
+                       "a long outage")
         cluster.restart(*cluster.voters(), *holders)
         command.wait().checked()
         assert call.result().status().acknowledged

@@ -39,12 +39,16 @@ std::string encode(const google::protobuf::Message& message) {
   throw Failure(error(Code::invalid, "numbers must be at most {}, and text must be UTF-8", kLargestNumber));
 }
 
-// The checksum depends on the format. So one that holds under a later stamp shows damage to the stamp.
+// The checksum depends on the format. So one that holds under a later stamp, or other tags, shows damage to
+// those.
 bool is_damaged(const Entry& entry) {
-  const auto sections = sections_of(entry.value);
-  const Index format = format_of_record(entry.value);
-  if (!sections || format < kDataFormat) return false;
-  return (sections->checksum == checksum_field(sections->fields)) != (format == kDataFormat);
+  const std::string head = stamped(kChecksumTag);
+  const std::string_view value = entry.value;
+  if (value.size() < head.size() + sizeof(std::uint64_t)) return false;
+  const bool holds = checksum_field(value.substr(head.size() + sizeof(std::uint64_t)))
+                         .ends_with(value.substr(head.size(), sizeof(std::uint64_t)));
+  const Index format = std::min(format_of_record(value), kDataFormat);
+  return holds ? !value.starts_with(stamped(kChecksumTag, format)) : value.starts_with(head);
 }
 
 std::string with_checksum(std::string_view fields) { return stamped(checksum_field(fields).append(fields)); }

@@ -9,6 +9,7 @@
 #include "core/digest.hpp"
 #include "core/runtime/fiber.hpp"
 #include "core/validation.hpp"
+#include "farsolve/control.pb.h"
 
 namespace farsolve::control {
 namespace {
@@ -17,6 +18,17 @@ constexpr Seconds kTimeout{120};
 constexpr Index kEntriesPerPage = 2048;
 // Every commit of a worker leaves a receipt, so only a voter's own erasures can follow the latest entry.
 constexpr Revision kMostRevisionsWithoutEntry = 64;
+
+// A founding drops a damaged job table by itself, but needs these keys to get that far.
+void check_value(const Entry& entry) {
+  validate(!is_damaged(entry), "a value has its checksum");
+  if (format_of_record(entry.value) > kDataFormat) return;
+  if (entry.key.starts_with(kWorkers.prefix)) decode<pb::WorkerRecord>(entry);
+  if (entry.key.starts_with(kBeats.prefix)) decode<pb::Heartbeat>(entry);
+  if (entry.key == kSilentVotersKey) decode<pb::SilentVoters>(entry);
+  validate(entry.key != kEpochKey || entry.value.find_first_not_of("0123456789") == std::string::npos,
+           "the highest epoch is a number");
+}
 
 // It answers at the voter's peer address, which workers never call.
 struct PrivateEtcd {
@@ -96,7 +108,7 @@ class PrivateCopy final : public MemberHost::OldDatabase {
       for (const Entry& entry : page.reads.at(0)) {
         sum = checksum(fmt::format("{} {} {} ", entry.key, entry.created, entry.modified), sum);
         sum = checksum(entry.value, sum);
-        validate(!is_damaged(entry), "a value has its checksum");
+        check_value(entry);
         latest_entry = std::max({latest_entry, entry.created, entry.modified});
       }
       if (std::ssize(page.reads[0]) < kEntriesPerPage) break;

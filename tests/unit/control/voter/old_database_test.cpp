@@ -86,13 +86,17 @@ TEST_F(OldDatabases, ThatEndFarBeyondTheirLatestEntryHaveNoRevision) {
 
 TEST_F(OldDatabases, WithOneDamagedValueHaveNoRevision) {
   block_on(loop, [&] {
-    with_member({}, [&] { commit({.puts = {{"job", with_checksum("a label")}}}).value(), write_a_chain(); });
+    const std::string job = with_checksum("a label"), epoch = "987654321";
+    with_member({}, [&] { commit({.puts = {{"job", job}, {"epoch", epoch}}}).value(), write_a_chain(); });
     ASSERT_GT(examine().revision(), 0);
     std::ifstream file(files.old_database());
-    std::string bytes(std::istreambuf_iterator<char>(file), {});
-    for (auto at = bytes.find("a label"); at != bytes.npos; at = bytes.find("a label")) bytes[at] ^= 2;
-    std::ofstream(files.old_database()) << bytes;
-    EXPECT_EQ(examine().revision(), 0);
+    const std::string sound(std::istreambuf_iterator<char>(file), {});
+    for (const std::string& place : {job, job.substr(2), job.substr(3), std::string("a label"), epoch}) {
+      std::string bytes = sound;
+      for (auto at = bytes.find(place); at != bytes.npos; at = bytes.find(place)) bytes[at] ^= 64;
+      std::ofstream(files.old_database()) << bytes;
+      EXPECT_EQ(examine().revision(), 0) << place;
+    }
   });
 }
 

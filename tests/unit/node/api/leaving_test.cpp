@@ -291,6 +291,7 @@ TEST_F(LeavingSitesOfFour, ByRemovalsAtOnceDoesNotGetPastTheGuard) {
   run([&] {
     for (const char* name : {"b4", "c4", "d4", "b3", "c3", "d3"}) stop_and_remove(name);
     take_down({"b2", "c2", "d2"});
+    EXPECT_THAT(refusal_of("POST", "/v1/recovery?without=b2,c2,d2"), HasSubstr("without those workers"));
     EXPECT_EQ(send_at_once("DELETE", {"b2", "c2", "d2"}, ""), 1);
   });
 }
