@@ -430,3 +430,18 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2210 [Ending a group took a job of another](2210-ending-a-group-took-a-job-of-another.md)
 - 2359 [One wrong clock among a bare majority ended new pins and tokens](2359-one-wrong-clock-among-a-bare-majority-ended-new-pins-and-tokens.md)
 - 2257 [A power cut cost more than the budget, and repeated faults still held a job up](2257-a-power-cut-cost-more-than-the-budget.md)
+- 2100 [A forced recovery revived access](2100-a-forced-recovery-revived-access.md)
+- 2101 [A starting worker went by its old tokens](2101-a-starting-worker-went-by-its-old-tokens.md)
+- 2102 [Old disks joined with void records](2102-old-disks-joined-with-void-records.md)
+- 2103 [Added workers outvoted a return to copies](2103-added-workers-outvoted-a-return-to-copies.md)
+- 2104 [Lost voters took the length of the outage along](2104-lost-voters-took-the-length-of-the-outage-along.md)
+- 2105 [An unshare on full disks ended other shares](2105-an-unshare-on-full-disks-ended-other-shares.md)
+- 2106 [Imports lost pins and forgot names](2106-imports-lost-pins-and-forgot-names.md)
+- 2107 [Values in etcd had no checksum](2107-values-in-etcd-had-no-checksum.md)
+- 2108 [Four gaps in the voters' upkeep](2108-four-gaps-in-the-voters-upkeep.md)
+- 2109 [A crowd cost the quorum](2109-a-crowd-cost-the-quorum.md)
+- 2110 [One upgraded worker shut the others out](2110-one-upgraded-worker-shut-the-others-out.md)
+- 2111 [A small job gave up during a founding](2111-a-small-job-gave-up-during-a-founding.md)
+- 2112 [Giving up workers skipped the guard on sites](2112-giving-up-workers-skipped-the-guard-on-sites.md)
+- 2113 [The soak excused any checkpoint after a rollback](2113-the-soak-excused-any-checkpoint-after-a-rollback.md)
+- 2114 [Live workers were given up](2114-live-workers-were-given-up.md)
