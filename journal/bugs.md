@@ -445,3 +445,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2112 [Giving up workers skipped the guard on sites](2112-giving-up-workers-skipped-the-guard-on-sites.md)
 - 2113 [The soak excused any checkpoint after a rollback](2113-the-soak-excused-any-checkpoint-after-a-rollback.md)
 - 2114 [Live workers were given up](2114-live-workers-were-given-up.md)
+- 2211 [Two refusals of a patch passed for bad input](2211-two-refusals-of-a-patch-passed-for-bad-input.md)

@@ -162,6 +162,15 @@ def test_ending_a_group_spares_an_id_that_has_gone_to_another_meanwhile(
     assert [request("GET", f"/v1/jobs/{each}").status for each in (job_id, member)] == [200, 404]
 
 
+def test_a_complex_patch_is_told_that_a_real_matrix_has_its_id(cluster: Cluster, scratch: Path) -> None:
+    real = System.of(scratch / "real", A, B)
+    cluster.submit(real, id=(job_id := new_id()))
+    cluster.solve(System.of(scratch / "complex", 1j * A, B), id=(base := new_id()))
+    np.save(indices := scratch / "I.npy", [3])
+    np.save(rows := scratch / "R.npy", 2j * A[[3]])
+    assert cluster.run("submit", real.b, "--rows", indices, rows, matrix_of=base, id=job_id).code == TAKEN
+
+
 def test_a_load_case_that_is_refused_in_one_request_leaves_no_job(cluster: Cluster, scratch: Path) -> None:
     cluster.solve(System.of(scratch, 1j * A, B), id=(base := new_id()))
     document = json.dumps({"n": N, "matrix_of": base, "rhs_parts": [sha256(B.tobytes()).hexdigest()]})

@@ -224,7 +224,9 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
         (!earlier || earlier->uploads().empty()))
       secure_readers(id);
     if (plan.job.state() != pb::UPLOADING && !sender.model) {
-      if (plan.job.n() != shape.n) throw Failure(taken(id));
+      const bool may_be_its_patch =
+          !shape.has_patch() || check_patch_dtype(shape.matrix_dtype, plan.job.matrix().dtype());
+      if (plan.job.n() != shape.n || !may_be_its_patch) throw Failure(taken(id));
       if (matrix_of.empty() && plan.job.matrix().dtype() != shape.matrix_dtype)
         throw Failure(sender.admit_only ? taken(id) : refuse_other_numbers(plan.job, sender.run));
     }

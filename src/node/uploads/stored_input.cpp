@@ -130,9 +130,11 @@ class InputCheck {
     const Status secured = capture(secure_all);
     if (secured || submission_.matrix_parts || secured.error().code == Code::unavailable)
       return secured.value();
-    // Its client has sent no matrix, so it cannot send the parts again either.
-    throw Failure(error(Code::invalid, "job {} needs its matrix again: {}; {}", submission_.job_id,
-                        secured.error().message, remedy_.value_or("submit it with A.npy")));
+    // Its client has sent no matrix, so it cannot send the parts again either. But they may only be away.
+    const bool may_pass = !down_.empty() || secured.error().code == Code::no_space;
+    throw Failure(error(may_pass ? Code::unavailable : Code::invalid, "job {} needs its matrix again: {}; {}",
+                        submission_.job_id, secured.error().message,
+                        remedy_.value_or("submit it with A.npy")));
   }
 
   // One look finds them all safe, as a rule. Only the job's own can be sent again.

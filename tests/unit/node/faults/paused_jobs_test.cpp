@@ -192,6 +192,26 @@ TEST_P(LostInput, ALoadCaseTakesTheMatrixThatItBorrowedAgain) {
   });
 }
 
+TEST_P(LostInput, ALoadCaseThatIsRepeatedWhileItsMatrixIsAwayIsNoBadInput) {
+  cluster.run([&] {
+    const System owner("owner", kOrder, 1);
+    cluster.upload("a1", owner).value();
+    cluster.commit("a1", owner).value();
+    ASSERT_TRUE(gets_solved("owner"));
+    system.parts.clear(), system.submission.matrix_parts.reset(), system.submission.matrix_of = "owner";
+    start();
+    const std::vector<world::Node*> most = most_workers(), away(most.begin(), most.begin() + 6);
+    lose_disks({most.begin() + 6, most.end()});
+    for (world::Node* node : away) node->crash();
+    ASSERT_TRUE(gets_paused());
+    sleep_for(Seconds(30));
+    const auto repeat = [&](Worker& w) { return w.uploads().commit(system.submission); };
+    EXPECT_EQ(cluster.once_at("b1", repeat).error().code, Code::unavailable);
+    for (world::Node* node : away) node->restart();
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
 TEST_P(LostInput, AJobThatEndedWhilePausedIsNotRescued) {
   cluster.run([&] {
     start();
