@@ -17,6 +17,8 @@ After a fault, and at the commit, a stripe that has lost its maker or too many f
 | A fragment on every worker, however small | Twenty single columns filled the disks with pages. A small stripe now has only the holders that it needs |
 | Go to the next home when the parity finds no room | By reading, that stages up to five copies on disks that are full already |
 
+The parts of such an upload had two copies too, if a later upload under the same id had senders that stay. They now get their parity at once.
+
 The changed timing also showed that a piece which was damaged before it was staged could be reported as a conflict. A conflict is now checked against the pieces' digests first.
 
 **Test.** `FlushedColumns`, `LeavingWithFlushedColumns.ByAMinorityOfDisksAtOnceLosesNone`, and `test_flushed_blocks.py`, which fails on 2d9b0fdc. The three tests of a loss beyond the promise now lose the parity too.

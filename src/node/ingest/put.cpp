@@ -236,6 +236,8 @@ store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string&
                                           std::uint64_t upload) const {
   if (kind != "matrix" || !control::defers_parity(job, settings_)) return store::Redundancy::full;
   const pb::Upload* const listed = listed_upload(job, upload);
+  // The job goes by its latest upload, whose senders say nothing for another's.
+  if (listed && job.state() == pb::UPLOADING && !listed->rereadable()) return store::Redundancy::full;
   return listed && has_one_copy(job, *listed) ? store::Redundancy::one_copy : store::Redundancy::two_copies;
 }
 

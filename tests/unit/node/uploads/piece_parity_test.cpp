@@ -151,6 +151,27 @@ TEST_F(FlushedColumns, AreAskedForAgainIfTheyGotNoParity) {
   });
 }
 
+TEST_F(FlushedColumns, KeepTheirSafetyInTheirPartsBesideARivalWhoseSenderStays) {
+  cluster.settings.defer_parity_from_n = 0;
+  cluster.run([&] {
+    put_half(0).value();
+    const auto open_rival = [](Worker& worker) {
+      return worker.uploads().create("job", {kOrder}, {}, {}, {},
+                                     {.rereadable = true, .run = run_called("rival")});
+    };
+    cluster.at("a1", open_rival).value();
+    sleep_for(Seconds(5));
+    const auto put_the_rest = [&](Worker& worker) {
+      return worker.uploads().put_pieces({"job", parts, system.submission.run},
+                                         PieceRecord::join(half_from(kHalf)));
+    };
+    cluster.at("a1", put_the_rest).value();
+    ASSERT_TRUE(world::eventually([&] { return fragments() == 0; }));
+    replace_disks({"b1", "c1", "d1"});
+    expect_the_other_half_to_suffice();
+  });
+}
+
 TEST_F(FlushedColumns, LeaveNoParityBehindInTheirParts) {
   cluster.run([&] {
     put_half(0).value();
