@@ -48,8 +48,46 @@ std::vector<std::string> loaded_libraries() {
   return names;
 }
 
+const link_map* map_with(const void* address) {
+  Dl_info library;
+  link_map* map = nullptr;
+  return ::dladdr1(address, &library, reinterpret_cast<void**>(&map), RTLD_DL_LINKMAP) ? map : nullptr;
+}
+
+// Those that a library's dynamic section has under this tag.
+std::vector<std::string_view> names_in(const link_map* library, int tag) {
+  std::vector<std::string_view> names;
+  uintptr_t strings = 0;
+  for (const auto* entry = library ? library->l_ld : nullptr; entry && entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == DT_STRTAB) strings = entry->d_un.d_ptr;
+  }
+  if (strings == 0) return names;
+  if (strings < library->l_addr) strings += library->l_addr;
+  for (const auto* entry = library->l_ld; entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == tag) names.push_back(reinterpret_cast<const char*>(strings + entry->d_un.d_val));
+  }
+  return names;
+}
+
+// Then the linker has dropped the caller's own LAPACK for ours, and this one has come with something else.
+bool is_anothers(const void* routine, const void* caller) {
+  const auto own_name = names_in(map_with(routine), DT_SONAME);
+  bool is_linked_with_us = false;
+  for (const std::string_view needed : names_in(map_with(caller), DT_NEEDED)) {
+    is_linked_with_us |= needed.starts_with("libfarsolve_lapack");
+    const bool is_lapack = needed.find("lapack") != needed.npos && !needed.starts_with("libfarsolve");
+    if (is_lapack || own_name.empty() || needed == own_name[0]) return false;
+  }
+  return is_linked_with_us;
+}
+
 void* hidden_by_us(const std::string& symbol, const void* caller) {
-  if (void* const found = ::dlsym(RTLD_NEXT, symbol.c_str())) return found;
+  const char* const stated = std::getenv("FARSOLVE_LAPACK");
+  if (void* const found = ::dlsym(RTLD_NEXT, symbol.c_str())) {
+    if (!is_anothers(found, caller)) return found;
+    if (stated && *stated) return symbol_in(stated, symbol, RTLD_LOCAL);
+    return has_guessed = true, found;
+  }
   // A plug-in, such as a module of Python, keeps its LAPACK to itself.
   if (void* const found = symbol_in(library_with(caller).dli_fname, symbol)) return found;
   // It may have passed a pointer to the routine on.
@@ -57,8 +95,7 @@ void* hidden_by_us(const std::string& symbol, const void* caller) {
     if (void* const found = symbol_in(library.c_str(), symbol)) return found;
   }
   // Some linkers drop a LAPACK of which the program uses only our routines.
-  if (const char* const stated = std::getenv("FARSOLVE_LAPACK"); stated && *stated)
-    return symbol_in(stated, symbol, RTLD_LOCAL);
+  if (stated && *stated) return symbol_in(stated, symbol, RTLD_LOCAL);
   has_guessed = true;
   for (const char* const library : kUsualLibraries) {
     if (void* const found = symbol_in(library, symbol, RTLD_LOCAL)) return found;
@@ -106,7 +143,7 @@ const RealRoutine& RealRoutine::suiting(std::initializer_list<const void*> sizes
   stand_in::end_program(
       name,
       "the program has no LAPACK of its own, so nothing shows how wide its integers are; link it "
-      "again with LAPACK after farsolve's library, or name that in FARSOLVE_LAPACK");
+      "again with -Wl,--no-as-needed and LAPACK after farsolve's library, or name that in FARSOLVE_LAPACK");
 }
 
 void RealRoutine::raise_error(int64_t number) const {

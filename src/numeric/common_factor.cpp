@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <numeric>
 #include <utility>
 
 #include "numeric/range.hpp"
@@ -41,6 +42,14 @@ double factor_of_neighbours(std::span<const double> numbers) {
              : 0;
 }
 
+// As 1/3, 1/4 and 1/5 are. Neighbours then have far more in common than the factor of all.
+bool are_simple_fractions(std::span<const double> numbers, double factor) {
+  std::size_t simple = 0;
+  for (std::size_t k = 1; k < numbers.size(); ++k)
+    simple += std::gcd(std::llround(numbers[k] / factor), std::llround(numbers[k - 1] / factor)) > 20;
+  return 2 * simple >= numbers.size();
+}
+
 }  // namespace
 
 double common_factor(std::span<const double> magnitudes) {
@@ -58,7 +67,9 @@ double common_factor(std::span<const double> magnitudes) {
   stretches.resize(std::min(stretches.size(), kTries));
   std::vector<double> found;
   for (const std::span<const double> stretch : stretches) {
-    if (const double factor = factor_of_neighbours(stretch); std::isnormal(factor)) found.push_back(factor);
+    if (const double factor = factor_of_neighbours(stretch);
+        std::isnormal(factor) && !are_simple_fractions(stretch, factor))
+      found.push_back(factor);
   }
   // They vote, since the few numbers of a stretch that lie under a power of ten may all be even.
   const auto votes = [&](double one) {
@@ -71,19 +82,22 @@ bool is_power_of(double base, double factor) {
   return std::abs(std::remainder(std::log(factor) / std::log(base), 1)) < 1e-12;
 }
 
+double without_factor(double number, double factor) {
+  if (factor == 1) return number;
+  const double quotient = number / factor;
+  const double binary =
+      std::bit_cast<double>((std::bit_cast<std::uint64_t>(quotient) + (1 << 19)) >> 20 << 20);
+  char text[32];
+  double decimal = quotient;
+  std::from_chars(text, std::to_chars(text, std::end(text), quotient, std::chars_format::scientific, 11).ptr,
+                  decimal);
+  const auto is_near = [&](double x) { return std::abs(x - quotient) <= kNoise * std::abs(quotient); };
+  return is_near(binary) ? binary : is_near(decimal) ? decimal : quotient;
+}
+
 std::vector<double> without_factor(std::span<const double> numbers, double factor) {
   std::vector<double> restored;
-  for (const double number : numbers) {
-    const double quotient = number / factor;
-    const double binary =
-        std::bit_cast<double>((std::bit_cast<std::uint64_t>(quotient) + (1 << 19)) >> 20 << 20);
-    char text[32];
-    double decimal = quotient;
-    std::from_chars(
-        text, std::to_chars(text, std::end(text), quotient, std::chars_format::scientific, 11).ptr, decimal);
-    const auto is_near = [&](double x) { return std::abs(x - quotient) <= kNoise * std::abs(quotient); };
-    restored.push_back(is_near(binary) ? binary : is_near(decimal) ? decimal : quotient);
-  }
+  for (const double number : numbers) restored.push_back(without_factor(number, factor));
   return restored;
 }
 

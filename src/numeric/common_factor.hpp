@@ -13,6 +13,7 @@ double common_factor(std::span<const double> magnitudes);
 bool is_power_of(double base, double factor);
 
 // The short numbers that they were, but for a power of their base.
+double without_factor(double number, double factor);
 std::vector<double> without_factor(std::span<const double> numbers, double factor);
 
 }  // namespace farsolve::numeric

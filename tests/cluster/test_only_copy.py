@@ -153,6 +153,14 @@ def test_integers_of_either_width_are_served_rightly_or_stop_the_program(scratch
     assert run(scratch, "./a.out", FARSOLVE_FROM_N=99, FARSOLVE_LAPACK="liblapack64.so.3").stdout == SIGNS
 
 
+def test_the_lapack_that_comes_with_a_blas_does_not_pass_for_one_that_the_linker_has_dropped(
+        scratch: Path) -> None:
+    build = f"gfortran -fuse-ld=gold -fdefault-integer-8 {CALLERS}/determinant.f90 {RELINKED}"
+    stopped = run(scratch, f"{build} -lfarsolve_lapack -l:liblapack64.so.3 -Wl,--no-as-needed -lblas; ./a.out",
+                  2, FARSOLVE_FROM_N=99)
+    assert not stopped.stdout and "--no-as-needed" in stopped.stderr
+
+
 def test_the_pivots_give_the_sign_of_the_determinant(cluster: Cluster, scratch: Path) -> None:
     assert run(scratch, f"gfortran {CALLERS}/determinant.f90 -llapack; {PRELOADED} ./a.out",
                FARSOLVE_CONFIG=cluster.config).stdout == SIGNS

@@ -76,7 +76,13 @@ Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
 }
 
 control::Tenure Jobs::tenure(const pb::Job& job, const control::Matrix& matrix) const {
-  return tenure_of(as_used_by(job, matrix), settings_, control::time_for_expiry_s());
+  control::Matrix used = as_used_by(job, matrix);
+  control::Tenure tenure = tenure_of(used, settings_, control::time_for_expiry_s());
+  if (!tenure.pinned) return tenure;
+  // A cache that outlasts the pin must not pass for it.
+  std::erase_if(used.uses, [](const auto& use) { return use.second.caches(); });
+  tenure.kept_until_s = tenure_of(used, settings_, control::time_for_expiry_s()).kept_until_s;
+  return tenure;
 }
 
 JobView Jobs::view(pb::Job job) {

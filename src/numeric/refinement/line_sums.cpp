@@ -17,7 +17,7 @@ constexpr double kSeldom = 0.05, kHardly = 1e-3, kHardlyForScatter = 1e-4;
 // Of the sum of a line's magnitudes.
 constexpr double kArithmetic = 1e-14, kMostNoise = 3e-4;
 // Without their factor, all numbers are whole. Only up to this may they have been so before it.
-constexpr double kLargestCount = 5e3;
+constexpr double kLargestCount = 5e3, kLongCount = 1e5;
 
 struct Line {
   Wide sum = 0, moduli = 0, squares = 0, cubes = 0;
@@ -346,7 +346,7 @@ bool is_common(double factor, std::span<const double> magnitudes) {
 }
 
 // One factor may be common to all, or else each line may have its own. Nothing, unless most have one.
-std::vector<std::vector<double>> without_factors(std::span<const SampledLine> sampled) {
+std::vector<double> factors_of(std::span<const SampledLine> sampled) {
   std::vector<double> pooled, factors;
   for (const SampledLine& line : sampled) {
     const std::vector<double> own = some_magnitudes(by_magnitude(line.numbers), line.numbers.size());
@@ -357,14 +357,12 @@ std::vector<std::vector<double>> without_factors(std::span<const SampledLine> sa
   const double common = common_factor(all);
   if (common > 0 && is_common(common, some_magnitudes(all, kNumbersPerLine)))
     std::ranges::fill(factors, common);
-  std::vector<std::vector<double>> lines;
   const auto shows_nothing = [](double factor) {
     return factor == 0 || is_power_of(10, factor) || is_power_of(2, factor);
   };
-  if (2 * std::ranges::count_if(factors, shows_nothing) >= std::ssize(factors)) return lines;
-  for (std::size_t k = 0; k < sampled.size(); ++k)
-    lines.push_back(without_factor(sampled[k].numbers, factors[k] > 0 ? factors[k] : 1));
-  return lines;
+  if (2 * std::ranges::count_if(factors, shows_nothing) >= std::ssize(factors)) return {};
+  std::ranges::replace(factors, 0., 1.);
+  return factors;
 }
 
 }  // namespace
@@ -375,13 +373,20 @@ double mean_error(Shortening shortening, double number) {
 
 LineSums judge_sums(std::span<const SampledLine> sampled) {
   LineSums sums = judge_as_they_are(sampled, false);
+  sums.factors.assign(sampled.size(), 1);
   if (sums.are_orderly || std::ranges::count(sums.kinds, LineSums::support) == 0) return sums;
-  const std::vector<std::vector<double>> restored = without_factors(sampled);
-  if (restored.empty()) return sums;
+  const std::vector<double> factors = factors_of(sampled);
+  if (factors.empty()) return sums;
+  std::vector<std::vector<double>> restored(sampled.size());
   std::vector<SampledLine> lines;
-  for (std::size_t k = 0; k < sampled.size(); ++k) lines.push_back({restored[k], sampled[k].is_drawn});
-  sums.were_rescaled = true;
+  for (std::size_t k = 0; k < sampled.size(); ++k)
+    lines.push_back({restored[k] = without_factor(sampled[k].numbers, factors[k]), sampled[k].is_drawn});
   const LineSums earlier = judge_as_they_are(lines, true);
+  sums.were_rescaled = true;
+  // Small multiples of a factor are exact ones, unless their sums speak against it.
+  const bool are_long = std::ranges::any_of(restored[0], [](double x) { return std::abs(x) >= kLongCount; });
+  if (are_long && earlier.look_shortened && !earlier.are_orderly && !earlier.show_no_errors)
+    sums.look_shortened = true, sums.formats = earlier.formats, sums.factors = factors;
   for (std::size_t k = 0; k < sampled.size(); ++k) {
     if (earlier.kinds[k] == LineSums::rounding) sums.kinds[k] = LineSums::rounding;
   }

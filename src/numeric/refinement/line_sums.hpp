@@ -32,6 +32,7 @@ struct LineSums {
 
   std::vector<Kind> kinds;       // of each line
   std::vector<Formats> formats;  // likewise
+  std::vector<double> factors;   // by which its numbers must be divided to be in those
   bool look_shortened = false;   // many numbers fill a format, and are not whole
   bool were_rescaled = false;    // they are short but for a factor
   bool are_orderly = false;      // as shortening would hardly leave them, so that the numbers are exact

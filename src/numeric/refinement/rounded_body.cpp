@@ -4,6 +4,8 @@
 #include <numeric>
 #include <random>
 
+#include "core/median.hpp"
+#include "numeric/common_factor.hpp"
 #include "numeric/refinement/line_sums.hpp"
 #include "numeric/refinement/null_vector.hpp"
 #include "numeric/refinement/soft_motions.hpp"
@@ -16,7 +18,7 @@ constexpr double kLeastCondition = 20;
 // Noise that sums can tell from true entries leaves ‖S⁻¹‖ at least so many times √n.
 constexpr double kLeastSoftness = 100;
 constexpr Index kFewestLines = 24, kMostLines = 96, kMostEntries = 2'000'000, kPicked = 4;
-constexpr double kDeviations = 4;
+constexpr double kDeviations = 4, kMostAsymmetry = 1e-3;
 constexpr double kCancelled = 0.05;  // a sum, beside that of the magnitudes
 
 // Then the gap lies beyond those that were found.
@@ -125,6 +127,21 @@ struct Side {
     return false;
   }
 
+  // Whether a line's sum is nearly that of the line with which it has most to do.
+  bool is_smooth_in_any_order() const {
+    Wide differences = 0, pairs = 0;
+    for (Index k = -1; const auto& [i, drawn] : is_drawn) {
+      if (++k; !drawn) continue;
+      Index nearest = i == 0;
+      for (Index j = 0; j < entries.rows; ++j)
+        nearest = j != i && modulus(entries(j, k)) > modulus(entries(nearest, k)) ? j : nearest;
+      // Each counts alike, since two lines that one large entry joins share its error.
+      const Wide both = std::norm(sums[i]) + std::norm(sums[nearest]);
+      if (both > 0) differences += std::norm(sums[i] - sums[nearest]) / both, ++pairs;
+    }
+    return pairs >= kFewestLines / 2 && 6 * differences < pairs;
+  }
+
   // Of the sampled lines' sums, each beside its magnitudes.
   Wide median_share() const {
     std::vector<Wide> shares;
@@ -155,6 +172,7 @@ class Inspection {
     if (!has_soft_ones_ && !columns_.found.were_rescaled &&
         std::ranges::all_of(columns_.found.formats, &Formats::empty))
       return {};
+    if (const auto by_noise = has_soft_ones_ ? held_by_asymmetry() : std::nullopt) return by_noise;
     const bool columns_cancel = columns_.median_share() < kCancelled;
     std::optional<double> stiffness = has_gap_ ? held_by_last_digits() : std::nullopt;
     if (!stiffness && !rows_cancel && !columns_cancel) return {};
@@ -189,9 +207,22 @@ class Inspection {
         if (rows_.scaled_sum(i) < kCancelled * products.absolute_sum(i, count))
           cancelling += std::norm(motions_.load[i]);
       }
+      are_sums_nodal_ = are_nodal(products.absolute_sum.column(count));
       columns_.judge();
     });
     return cancelling > 0.5;
+  }
+
+  // A spring or a mass adds the same to each of its node's rows, however they differ. Errors do not.
+  bool are_nodal(const double* scaled_moduli) const {
+    Index alike = 0;
+    for (Index i = 1; i < n_; ++i) {
+      const Wide moduli = scaled_moduli[i] / rows_.scales[i],
+                 before = scaled_moduli[i - 1] / rows_.scales[i - 1];
+      alike += std::abs(rows_.sums[i] - rows_.sums[i - 1]) < 1e-4 * std::abs(rows_.sums[i]) &&
+               std::abs(rows_.sums[i]) > 1e-12 * moduli && std::abs(moduli - before) > 1e-6 * moduli;
+    }
+    return 5 * alike > 2 * n_;
   }
 
   void fetch_rows() {
@@ -219,7 +250,8 @@ class Inspection {
     if (side.sums.empty() || side.found.kinds.empty()) return {};
     // True entries scatter too. Noise would have spoilt the other side's sums as much.
     const bool may_be_noise =
-        has_soft_ones_ && !is_smooth(side.sums) && !side.has_more_than_noise() &&
+        has_soft_ones_ && !is_smooth(side.sums) && !side.is_smooth_in_any_order() && !are_sums_nodal_ &&
+        !side.has_more_than_noise() &&
         (std::ranges::any_of(other.found.kinds,
                              [](LineSums::Kind kind) { return kind >= LineSums::rounding; }) ||
          other.median_share() > 10 * side.median_share());
@@ -273,9 +305,11 @@ class Inspection {
         for (Index at = 0; at < std::ssize(numbers); ++at) {
           if (!std::isnormal(numbers[at])) continue;
           const Index i = at / kRealsIn<E>;
-          const double unit = double(columns_.found.formats[k + at % kRealsIn<E> * columns_.entries.cols]
-                                         .last_digit_of(std::abs(numbers[at]))
-                                         .unit *
+          const Index line = k + at % kRealsIn<E> * columns_.entries.cols;
+          const double factor = columns_.found.factors[line],
+                       earlier = without_factor(std::abs(numbers[at]), factor);
+          if (!std::isnormal(earlier)) continue;
+          const double unit = double(columns_.found.formats[line].last_digit_of(earlier).unit * factor *
                                      rows_.scales[i] * columns_.scales[j]);
           E part = 0;
           as_reals(std::span(&part, 1))[at % kRealsIn<E>] = unit;
@@ -302,6 +336,43 @@ class Inspection {
     return {};
   }
 
+  // Where nearly all entries equal their mirror images to a few digits, the rest shows their noise. This too
+  // serves motions of any shape.
+  std::optional<double> held_by_asymmetry() const {
+    constexpr std::size_t kFewestPairs = 10;
+    std::vector<double> shares;
+    double largest = 0;
+    for (Index k = 0; const auto& [j, drawn] : columns_.is_drawn) {
+      for (Index l = 0; const auto& [i, also_drawn] : columns_.is_drawn) {
+        const E one = columns_.entries(i, k), other = columns_.entries(j, l++);
+        if (i >= j || one == E(0)) continue;
+        shares.push_back(modulus(one - other) / modulus(one));
+        if (one != other) largest = std::max(largest, modulus(one));
+      }
+      ++k;
+    }
+    const auto is_true = [](double share) { return !(share < kMostAsymmetry); };
+    if (shares.size() < kFewestPairs || 5 * std::ranges::count_if(shares, is_true) > std::ssize(shares))
+      return {};
+    const double noise = median(shares);
+    Wide variance = 0;
+    system_.compute([&] {
+      for (Index k = 0; const auto& [j, drawn] : columns_.is_drawn) {
+        // A penalty is exact.
+        for (Index i = 0; i < n_; ++i)
+          variance += std::norm(std::min(modulus(columns_.entries(i, k)), 100 * largest) * rows_.scales[i] *
+                                columns_.scales[j] * rows_.motion[i]) *
+                      std::norm(columns_.motion[j]);
+        ++k;
+      }
+    });
+    double weights = 0;
+    for (const auto& [j, drawn] : columns_.is_drawn) weights += std::norm(columns_.motion[j]);
+    const bool holds =
+        noise > 10 * kEpsilon && kDeviations * noise * std::sqrt(variance / weights) * compliance_ >= 0.5;
+    return holds ? std::optional(noise) : std::nullopt;
+  }
+
   // Whether two of the columns differ only in their order.
   bool has_twins() const {
     std::vector<Wide> squares(columns_.entries.cols);
@@ -319,6 +390,7 @@ class Inspection {
   const Index n_ = system_.n();
   const bool has_gap_ = motions_.stand_apart && n_ >= kLeastOrderForGaps;
   const bool has_soft_ones_ = has_gap_ || may_be_of_many_bodies(motions_);
+  bool are_sums_nodal_ = false;
   Side<E> rows_{motions_.load, system_.scaling.row_exponents, system_.seed};
   Side<E> columns_{motions_.softest, system_.scaling.col_exponents, system_.seed};
 };

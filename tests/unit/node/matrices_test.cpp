@@ -394,6 +394,16 @@ TEST_F(Matrices, NeitherARequestNorASweepDuringAnOutageMakesItCountAgainstAPin) 
   });
 }
 
+TEST_F(Matrices, ALoadCasesCacheDoesNotPassForALongerPin) {
+  cluster.run([&] {
+    const double until_s = solve("job", 300).timing().ended_at_s() + 300;
+    solve("case", {}, "job");
+    EXPECT_NEAR(matrix().kept_until_s.value_or(0), until_s, 30);
+    sleep_for(Seconds(400));
+    EXPECT_TRUE(!matrix().pinned && matrix().kept_until_s > until_s + 600);
+  });
+}
+
 TEST_F(Matrices, OneFastClockLengthensNoPin) {
   cluster.run([&] {
     const double until_s = solve("job", 600).timing().ended_at_s() + 600;

@@ -40,12 +40,12 @@ Change cut_to_digits(int digits) {
 
 double through_single(double x) { return float(x); }
 
-// Bars in a plane, from each node to the next six. Without supports it can also turn.
-Problem truss(Index nodes, Seed seed) {
+// Bars in a plane, from each node to the next few. Without supports it can also turn.
+Problem truss(Index nodes, Seed seed, Index reach = 6) {
   const Problem problem = network(2 * nodes, 0, seed);
   const Matrix<double> places = gaussian(2, nodes, seed);
   for (Index p = 0; p < nodes; ++p) {
-    for (Index q = p + 1; q < std::min(nodes, p + 7); ++q) {
+    for (Index q = p + 1; q < std::min(nodes, p + 1 + reach); ++q) {
       for (Index k = 0; k < 4; ++k) {
         const Index i = k / 2, j = k % 2;
         const double entry = (places(i, p) - places(i, q)) * (places(j, p) - places(j, q));
@@ -163,6 +163,54 @@ TEST(CutNumbers, DoNotHoldAFloatingBodyInOtherUnits) {
       }
     }
   }
+}
+
+// Without those columns, every row has a true sum.
+TEST(NumbersWithAllTheirDigits, DoNotKeepABodyFromTurningWhoseSupportsWereEliminated) {
+  for (const Index pins : {1, 3}) {
+    const auto pinned = [&](Seed seed) {
+      const Problem body = changed(
+          truss(order_for(seed) / 2, seed, 1000), [](double) { return 0; },
+          [&](Index i, Index j) { return std::min(i, j) < 2 * pins; });
+      for (Index i = 0; i < 2 * pins; ++i) body.a(i, i) = 1;
+      return body;
+    };
+    expect_all(pins > 1, fmt::format("a truss on {} pins, with noise", pins),
+               [&](Seed seed) { return with_noise(pinned(seed), 1e-8, seed); });
+    expect_all(pins > 1, fmt::format("a truss on {} pins, single in other units", pins), [&](Seed seed) {
+      return changed(pinned(seed), [](double x) { return through_single(x) / 9.81; });
+    });
+  }
+}
+
+TEST(NumbersWithAllTheirDigits, OfSpringsLessMassesAreSolved) {
+  expect_all(true, "a truss on springs, near their resonance", [](Seed seed) {
+    const Problem body = truss(order_for(seed) / 2, seed, 1000);
+    const Matrix<double> net = gaussian(body.n, 1, seed + 1);
+    for (Index i = 0; i < body.n; ++i) body.a(i, i) += 1e-3 * net(i / 2, 0);
+    return body;
+  });
+  expect_all(true, "a smooth coefficient on nodes in any order", [](Seed seed) {
+    const Problem body = network(70 + order_for(seed), 0, seed);
+    const Matrix<double> places = gaussian(body.n, 1, seed);
+    for (Index i = 0; i < body.n; ++i) {
+      body.a(i, i) = 1e-4 * std::sin(places(i, 0));
+      for (Index j = 0; j < body.n; ++j) {
+        if (j != i) body.a(i, i) -= body.a(i, j) = -1 / (1 + std::abs(places(i, 0) - places(j, 0)));
+      }
+    }
+    return body;
+  });
+}
+
+TEST(NumbersWithAllTheirDigits, ThatAreSimpleFractionsAreSolved) {
+  expect_all(true, "fractions", [](Seed seed) {
+    const Problem problem = network(9 + Index(seed % 2), 0, seed);
+    for (Index i = 0; i < problem.n; ++i) {
+      for (Index j = 0; j < problem.n; ++j) problem.a(i, j) = 1 / double(i + j + 1), problem.b(i, 0) = 1;
+    }
+    return problem;
+  });
 }
 
 TEST(ShortenedNumbers, DoNotHoldMoreBodiesThanTheVerdictFollowsMotions) {
