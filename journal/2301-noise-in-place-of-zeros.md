@@ -7,7 +7,7 @@
 **Fix.** Such a column has the bits of one in units of 6·10⁻¹⁷, so we choose the verdict that returns no wrong x, where that costs no ordinary system.
 Lines count as noise if they lie 2⁵¹ to 2⁶³ under a larger set, with no sizes in between, and are at most twelve, or sparse. Stated scales explain a column, and a load as small explains a row. The matching raises no columns by 2⁴⁷ or more.
 
-**What failed.** A tenth of all columns was too many: `thin-walled` has only 24 to 48 tractions, at 2·10⁻¹⁴, and a smaller body would have been refused. Matrices of order 4 and 5 in random units met the rule by chance, so five lines must be alike.
+**What failed.** A tenth of all columns was too many: `thin-walled` has only 24 to 48 tractions, at 2·10⁻¹⁴, and a smaller body would have been refused. Matrices of order 4 and 5 in random units met the rule by chance, so five lines must be alike, or two columns if there is no third size. The simulation met it with 35 columns over twenty orders, so those must also lie close together.
 A lost dominant diagonal scales its own row up, and hid the column.
 
 **Left.** Noise of 10⁻¹⁵ or more lies among those tractions, and counts as a unit.

@@ -44,7 +44,11 @@ std::vector<Index> faint_lines(const std::vector<int>& exponents, Index alike) {
       return other.count > unit.count && other.count >= (units.size() == 2 ? alike : kFewestAlike) &&
              below >= kNoiseExponent && below <= kFaintestNoise;
     };
-    if (unit.most - unit.least > kWidestUnit || std::ranges::none_of(units, is_its_source)) continue;
+    // Sizes that are spread at random leave gaps by chance.
+    const auto is_spread = [&](const Unit& any) {
+      return any.most - any.least > std::min<Index>(kWidestUnit, (&any == &unit ? kGap : 1) + any.count / 2);
+    };
+    if (std::ranges::any_of(units, is_spread) || std::ranges::none_of(units, is_its_source)) continue;
     for (Index j = 0; j < std::ssize(exponents); ++j) {
       if (exponents[j] >= unit.least && exponents[j] <= unit.most) lines.push_back(j);
     }

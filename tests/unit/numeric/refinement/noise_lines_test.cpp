@@ -1,4 +1,6 @@
 // Rows and columns of rounding noise, and those that are only in small units.
+#include "numeric/refinement/noise_lines.hpp"
+
 #include <gmock/gmock.h>
 
 #include "tests/unit/numeric/refinement/exact.hpp"
@@ -52,6 +54,15 @@ TEST(FaintNumbers, OfOtherUnitsAreSolved) {
       return change.second(problem), problem;
     };
     EXPECT_EQ(count_of_others(true, change.first, draw), 0) << change.first;
+  }
+}
+
+TEST(FaintColumns, AmongUnitsThatAreSpreadAtRandomAreNoNoise) {
+  for (std::uint64_t seed = 0; seed < 3000; ++seed) {
+    const Problem problem(seed % 2 ? "scaled-columns" : "scaled-both", 8 + Index(seed % 41), seed);
+    ASSERT_THAT(columns_of_noise(local_system<double>(problem.rows(), scaling_of(problem.rows()), 0, {})),
+                testing::IsEmpty())
+        << seed;
   }
 }
 
