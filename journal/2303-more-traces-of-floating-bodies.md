@@ -10,9 +10,12 @@
 | Springs less masses have either sign, like noise | They are equal in a node's rows, or smooth along the matrix's own neighbours |
 | Many sums of zero passed for exact numbers | Not beside many small ones of both signs |
 
-**Both rates,** on fresh seeds: `FARSOLVE_FIRST_DRAW=90001 FARSOLVE_DRAWS=100 numeric_test --gtest_filter='*Numbers*'`. They include the families of 2301 and 2302.
+**Both rates,** on fresh seeds: `FARSOLVE_FIRST_DRAW=91001 FARSOLVE_DRAWS=100 numeric_test --gtest_filter='*Numbers*'`. They include the families of 2301 and 2302.
 
-RATES
+| systems | wrong verdicts |
+|---|---|
+| that must be refused, in 196 families | **2 of 19,600 solved:** a body with every other row in float32, and a dam with a column of noise |
+| sound, in 133 families | **20 of 13,300 refused:** 11 Markov chains of two or three decimals, and 9 penalties on numbers of four digits |
 
 **No verdict serves errors without a trace.** Take −u″ + u = f with free ends, by linear elements with a lumped mass, on n nodes. Its matrix is K + h²/2·diag(K), where K is the floating chain.
 A quadrature that makes K's diagonal too large by h²/2, which is 5·10⁻⁷ at n = 1,000, gives the same bits. One needs its x, and the other a refusal.

@@ -446,3 +446,17 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2113 [The soak excused any checkpoint after a rollback](2113-the-soak-excused-any-checkpoint-after-a-rollback.md)
 - 2114 [Live workers were given up](2114-live-workers-were-given-up.md)
 - 2211 [Two refusals of a patch passed for bad input](2211-two-refusals-of-a-patch-passed-for-bad-input.md)
+- 2300 [The stand-ins' pivots gave an arbitrary sign of the determinant](2300-the-sign-of-the-determinant.md)
+- 2301 [Noise in place of zeros was scaled up as a unit](2301-noise-in-place-of-zeros.md)
+- 2302 [Loads that were rounded and then saved as float64 counted as exact](2302-rounded-loads-in-float64.md)
+- 2303 [Floating bodies left traces that nothing read](2303-more-traces-of-floating-bodies.md)
+- 2304 [With scales, the error estimate was in multiples of them](2304-the-error-estimate-was-in-stated-sizes.md)
+- 2305 [A program waited in silence for its own pins](2305-a-program-waited-for-its-own-pins.md)
+- 2306 [After `dlopen`, glibc could still end a program in the library's own threads](2306-thread-variables-after-dlopen.md)
+- 2307 [A request during an outage made it count against a pin](2307-a-request-made-an-outage-count-against-a-pin.md)
+- 2308 [An outage erased a pinned model](2308-an-outage-erased-a-pinned-model.md)
+- 2309 [A program that joined a thread at its exit never ended](2309-a-thread-could-not-end-at-the-exit.md)
+- 2310 [`p?gesv` hung if a variable reached only some processes](2310-ranks-with-other-variables.md)
+- 2311 [Leaving a named model's factors deleted its x](2311-leaving-a-named-models-factors-deleted-x.md)
+- 2312 [Another library's LAPACK passed for the program's](2312-another-librarys-lapack.md)
+- 2313 [A load case's cache passed for a longer pin](2313-a-cache-passed-for-a-longer-pin.md)

@@ -116,7 +116,8 @@ TEST_F(Verdicts, NoRoundedPartIsStoredBeforeTheJobSaysThatItHasOne) {
     world::World::Names voters;
     for (world::Node* voter : cluster.etcd.voters()) voters.push_back(voter->name());
     cluster.world.links().set_filter([&](const Address&, const Address&, Packet& packet) {
-      if (!packet.payload.empty() && !voters.empty()) cluster.world.partition(std::exchange(voters, {}));
+      if (packet.payload.view() == rounded.bytes.view() && !voters.empty())
+        cluster.world.partition(std::exchange(voters, {}));
       return true;
     });
     std::ignore =
