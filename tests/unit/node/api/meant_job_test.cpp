@@ -1,5 +1,7 @@
 // Requests that name only an id, where that has come to stand for another job.
 
+#include <gtest/gtest-spi.h>
+
 #include "control/jobs/provisional.hpp"
 #include "tests/unit/node/api/operated_cluster.hpp"
 
@@ -56,6 +58,18 @@ TEST_F(MeantJob, ALateCopyOfARequestThatFoundNoJobEndsNoLaterOne) {
       cluster.upload("a1", System("other" + id, 20, 1)).value();
       EXPECT_FALSE(refusal_of(method, "/v1/jobs/other" + id + suffix));
     }
+  });
+}
+
+// A known issue: only the voters know that the first copy found no job.
+TEST_F(MeantJob, IsExpectedToFailForALateCopyThatOutlivesTheVoters) {
+  run([&] {
+    EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::not_found);
+    cluster.etcd.rebuild();
+    sleep_for(Seconds(120));
+    cluster.upload("a1", System("job", 20, 1)).value();
+    const std::optional<Code> refusal = refusal_of("DELETE", "/v1/jobs/job");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, Code::conflict), "refusal");
   });
 }
 
