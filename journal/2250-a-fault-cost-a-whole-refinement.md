@@ -17,6 +17,7 @@ A model's checksums are saved with it, and the next coordinator's referee hears 
 **Tests.** `test_lost_refinement.py`, which was expected to fail and is unchanged; `LongBatch` and `LongStage`; `Computed.OneBitThatChangesAfterPassesWereSaved…`.
 
 **Cost.** None for a stage of under 15 s. A longer one stores all its replies, three times the batch's size for each step, which on slow links can take longer than the step.
+The case that showed the bug now keeps its budget.
 
 **Left.** The unit is one call, so a single pass or solve that outlasts the budget is lost whole. So is a helper's batch, if its backup goes too, and the search of a load case that rides along with another.
 A next coordinator with less memory takes a narrower batch, and cannot use the replies.

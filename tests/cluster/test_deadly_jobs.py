@@ -4,6 +4,7 @@ import os
 import signal
 from pathlib import Path
 
+import pytest
 from common import Example, NewCluster
 
 from farsolve_lab import holds, wait_until
@@ -32,6 +33,19 @@ def test_a_job_that_crashes_its_coordinators_stops_only_the_first(new_cluster: N
     wait_until(lambda: live() >= set(pids) - {victims[0]}, "the later victims to be back", 60)
     cluster.finish("deadly", system)
     cluster.solve(example("random", 200))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a process that is killed cannot start again")
+def test_a_job_whose_coordinators_the_kernel_kills_leaves_most_workers(new_cluster: NewCluster,
+                                                                       example: Example) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=0)
+    holds.hold("greedy", "refining")
+    cluster.submit(example("random", 300), id="greedy", method="dense", panel_width=32)
+    for _ in range(2):
+        victim = holds.await_coordinator("greedy")
+        holds.hold("greedy", "refining")
+        cluster.kill(victim)
+    assert sum(bool(node.pid) for node in cluster.nodes("worker")) > 2
 
 
 def test_skeleton_rounds_on_the_largest_tiles_keep_within_the_memory(new_cluster: NewCluster,

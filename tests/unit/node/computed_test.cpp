@@ -188,7 +188,7 @@ TEST_F(Computed, OneBitThatChangesAfterPassesWereSavedFailsTheJobUnderTheNextCoo
     cluster.world.conditions().work_time = Seconds(0.7);
     ASSERT_TRUE(eventually([&] { return job().attempts_size() > 0 && job().attempts(0).passes() == 2; },
                            Seconds(600)));
-    cluster.world.node(job().coordinator()).restart();
+    for (world::Node& node : cluster.world.nodes()) node.restart();  // so that no worker remembers its bits
     has_changed = true;
     cluster.world.conditions().work_time = Seconds(0.001);
     EXPECT_EQ(ending().state(), pb::FAILED);
