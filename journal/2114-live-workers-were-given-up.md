@@ -4,10 +4,11 @@
 
 **How it showed.** Six live workers were left out of a job as their connections timed out.
 
-**Cause.** By reading, and not reproduced: `EpochSession::on_loss` accuses a peer after two lost connections 6 to 25 s apart, even if it answered in between, and one accuser is enough.
+**Cause.** `EpochSession::on_loss` accused a peer after two lost connections 6 to 25 s apart, even if it answered in between, and one accuser is enough.
 
-**Fix.** None yet. An answer in between should begin the count again, a few times at most, since a path may carry only small packets.
+**Fix.** It pings the peer first. An answer begins the count again, twice at most in an epoch, since a path may carry only small packets.
+The simulated world shows this cause. That it was also the one on the machines, and in [1727](1727-past-runs-at-the-full-size.md), is not proven.
 
-**Tests.** None.
+**Test.** `PassingLosses.*`.
 
-**Cost.** None.
+**Cost.** A broken link is reported a second later.

@@ -8,6 +8,8 @@ namespace {
 // A peer is unreachable once losses have come for this long, none further apart than the second figure.
 constexpr Seconds kTroubleToComplain{6};
 constexpr Seconds kTroubleForgotten{25};
+constexpr Seconds kTimeForPing{1};
+constexpr Index kMostPardons = 2;
 
 }  // namespace
 
@@ -55,10 +57,21 @@ wire::PollReply EpochSession::poll(const wire::Poll& request) {
   if (!reported) log_.write(spdlog::level::err, "The epoch cannot go on here: " + reported.error().message);
   wire::PollReply& poll_reply = reported.value();
   poll_reply.set_wan_bytes(peers_.wan_bytes());
-  for (const auto& [peer, trouble] : troubles_) {
-    if (trouble.last - trouble.first > kTroubleToComplain) poll_reply.add_unreachable(peer);
+  for (auto& [peer, trouble] : troubles_) {
+    if (is_unreachable(peer, trouble)) poll_reply.add_unreachable(peer);
   }
   return poll_reply;
+}
+
+// Connections to a live peer may time out now and then. But a path may also carry nothing but pings.
+bool EpochSession::is_unreachable(WorkerId peer, Trouble& trouble) {
+  if (trouble.last - trouble.first <= kTroubleToComplain) return trouble.pinged.reset(), false;
+  if (trouble.pardons == kMostPardons || peers_.is_lost(peer)) return true;
+  if (!trouble.pinged) trouble.pinged = now(), peers_.probe(peer, {});
+  if (now() - *trouble.pinged < kTimeForPing) return false;
+  if (peers_.silence(peer) > Seconds(0)) return true;
+  trouble = {.first = {}, .last = {}, .pardons = trouble.pardons + 1};
+  return false;
 }
 
 void EpochSession::on_loss(const Address& address) {

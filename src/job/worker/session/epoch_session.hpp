@@ -52,7 +52,11 @@ class EpochSession {
   struct Trouble {
     Instant first;
     Instant last;
+    std::optional<Instant> pinged = {};  // once it has lasted long enough to complain of
+    Index pardons = 0;
   };
+
+  bool is_unreachable(WorkerId peer, Trouble& trouble);
 
   HeldFactors& factors_;
   const Rpc::Registration connections_ = services_.rpc.keep_connections();
