@@ -44,7 +44,9 @@ void drop_tokens(pb::Accounts& accounts, const std::string& start) {
 }
 
 void keep_a_way_in(const pb::Accounts& accounts) {
-  const auto works = [](const pb::Token& token) { return !has_expired(token.expires_at_s()); };
+  const auto works = [](const pb::Token& token) {
+    return !token.suspended() && !has_expired(token.expires_at_s());
+  };
   const auto can_manage = [&](const pb::User& user) {
     return user.admin() && std::ranges::any_of(user.tokens(), works);
   };

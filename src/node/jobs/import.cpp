@@ -133,26 +133,43 @@ void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& 
     };
     return is_of_shares(record) && is_same_job(record.job, job) && std::ranges::none_of(known, covers_it);
   });
-  if (theirs.empty()) return;
+  const auto deletes_it = [&](const StoredRecord& record) {
+    return record.job.state() == pb::DELETED && continues(record.job, job);
+  };
+  const bool was_deleted = std::ranges::any_of(unheard, deletes_it);
+  if (theirs.empty() && !was_deleted) return;
 
   const auto names = [&](const StoredRecord* shares, const std::string& reader) {
     return shares && std::ranges::count(control::readers_on_record(shares->job, job), reader) > 0;
   };
   const StoredRecord* ours = latest_before(kEver, counted, job);
   const StoredRecord* their_last = latest_before(kEver, theirs, job);
-  pb::Job merged = control::turned_to((ours ? ours : their_last)->job, job);
-  if ((ours ? ours : their_last)->stamp.generation() < inheritance_.doubt.since())
-    control::suspend_readers(merged);
+  const StoredRecord* basis = ours ? ours : their_last;
+  pb::Job merged = basis ? control::turned_to(basis->job, job) : control::record_of_shares(job);
+  if (basis && basis->stamp.generation() < inheritance_.doubt.since()) control::suspend_readers(merged);
+  // Even if this import ends the doubt, the table still says which shares were given in spite of it.
+  const auto was_given_again = [&](const std::string& reader) {
+    const auto names_it = [&](const pb::Readers& some) {
+      return std::ranges::count(some.users(), reader) > 0;
+    };
+    return std::ranges::count(job.shared_with(), reader) > 0 &&
+           std::ranges::any_of(job.suspended_readers(), names_it);
+  };
+  for (const std::string& reader : control::readers_on_record(merged, job)) {
+    if (was_deleted && std::ranges::count(job.shared_with(), reader) == 0)
+      control::remove_reader(merged, reader);
+  }
   if (const auto own = table_.find(job.id());
       own != table_.end() && is_same_job(own->second, job) &&
       (!ours || own->second.pin().changed_at_s() > merged.pin().changed_at_s())) {
     own->second.has_pin() ? void(*merged.mutable_pin() = own->second.pin()) : merged.clear_pin();
   }
-  merge_pin(merged, job, their_last->job.pin());
+  if (their_last) merge_pin(merged, job, their_last->job.pin());
   for (const StoredRecord& record : theirs) {
     const StoredRecord* common = latest_before(record.stamp.revision(), known, job);
     for (const std::string& reader : control::readers_on_record(merged, job)) {
-      if (ours ? names(common, reader) && !names(&record, reader) : !control::has_reader(job, reader))
+      if (ours ? names(common, reader) && !names(&record, reader) && !was_given_again(reader)
+               : !control::has_reader(job, reader))
         control::remove_reader(merged, reader);
     }
     keep_as_superseded(store_, record, inheritance_.generation).value();

@@ -104,8 +104,28 @@ TEST_P(LostKnowledge, SuspendedAccessCanBeGivenAgainOrEndedForGood) {
       EXPECT_THAT(admitted(), ElementsAre("admin", "bob"));
       EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("dan"));
     }
-    import(most);
-    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("dan"));
+    share("dam", "bob"), import(most);
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("bob", "dan"));
+  });
+}
+
+TEST_P(LostKnowledge, AnImportResumesNoShareOfAJobThatItsWorkersKnowAsDeleted) {
+  cluster.run([&] {
+    end_access_unheard(), erase("dam"), sleep_for(GetParam() % 2 ? kTimeToCollect : Seconds(0));
+    go_on_with_the_few(), share("dam", "dan"), import(most);
+    for (int i = 0; i < 2; ++i, lose_the_voters())
+      EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("dan"));
+  });
+}
+
+TEST_P(LostKnowledge, ASuspendedAdminIsNoWayIn) {
+  cluster.run([&] {
+    add_user("dan", "dan's").value();
+    change([](pb::Accounts& accounts) { control::set_admin(accounts, "dan", true); }).value();
+    end_access_unheard(), go_on_with_the_few();
+    EXPECT_FALSE(change([](pb::Accounts& accounts) {
+      control::revoke_token(accounts, "admin", token_id(sha256(token_of("admin's"))));
+    }));
   });
 }
 
