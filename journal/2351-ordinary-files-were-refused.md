@@ -11,3 +11,5 @@ Found by an independent check of the file formats.
 **Test.** `test_ordinary_files.py`, with near misses that must be refused.
 
 **Cost.** A MAT-file cannot give several load cases for n = 1.
+
+**What failed.** A check of this fix found two wrong answers that it had caused. matio moved the sparse loads of version 4 to other columns, so those are read only as one column. And labels such as `(7, 1)` became a complex load case, so beside plain numbers each part still needs its point.

@@ -165,7 +165,7 @@ class MatFile final : public Archive {
       : path_(path),
         for_loads_(for_loads),
         file_(Mat_Open(path.c_str(), MAT_ACC_RDONLY), Mat_Close),
-        extents_(extents_in(path, file_ && Mat_GetVersion(file_.get()) == MAT_FT_MAT4)) {
+        extents_(extents_in(path, is_version_4())) {
     while (variables_.size() < extents_.size()) {
       if (!file_ || !variables_.emplace_back(Mat_VarReadNextInfo(file_.get()), Mat_VarFree))
         refuse("is a MAT-file that is damaged, or whose variable {} cannot be read; save only A and b",
@@ -210,6 +210,9 @@ class MatFile final : public Archive {
         (size > 0 && (Mat_VarReadDataAll(file_.get(), &variable) != 0 || !variable.data ||
                       (!is_sparse && Bytes(variable.nbytes) * parts != size))))
       refuse("is a MAT-file in which '{}' is damaged", name);
+    // matio takes its entries to be sorted by columns, which SciPy's need not be.
+    if (is_sparse && is_version_4() && variable.dims[1] > 1)
+      refuse("has '{0}' as a sparse matrix of version 4; save full({0}), or in a later version", name);
 
     auto filled =
         is_sparse && checked_size(index, name) > 0 ? with_its_zeros(variable, name) : std::vector<double>();
@@ -234,6 +237,8 @@ class MatFile final : public Archive {
   }
 
  private:
+  bool is_version_4() const { return file_ && Mat_GetVersion(file_.get()) == MAT_FT_MAT4; }
+
   Bytes checked_size(Index index, const std::string& name) const {
     const matvar_t& variable = *variables_[index];
     const Bytes size = describe(index).size - Bytes(sizeof(Member::start));

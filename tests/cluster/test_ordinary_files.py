@@ -40,6 +40,12 @@ def test_mat_files_may_have_loads_in_any_shape_and_type(loads_in, version):
             assert is_read_as(got := loads_in("b.mat"), loads), (stored, got)
 
 
+@pytest.mark.parametrize("form", ["csr", "coo"])
+def test_sparse_loads_of_version_4_never_change_their_load_cases(loads_in, form):
+    scipy.io.savemat("b.mat", {"f": scipy.sparse.csr_matrix(A[:, :2]).asformat(form)}, format="4")
+    assert "full(f)" in str(loads_in("b.mat"))
+
+
 def test_a_row_of_matlab_v73_is_a_vector(loads_in):
     hdf5storage.savemat("b.mat", {"f": B[None, :]}, store_python_metadata=False)
     assert is_read_as(loads_in("b.mat"), B)
@@ -87,6 +93,7 @@ def test_complex_numbers_of_cpp_are_told_from_an_accountants_negative_ones(loads
     for doubtful in ("(1,250.5)", "(1.250,5)", "(12,5)"):
         assert "negative" in str(loads_in(saved(f"{doubtful}\n" + 5 * "7\n")))
     assert is_read_as(loads_in("numbers.txt:decimal=point"), [12 + 5j, *5 * [7]])
+    assert "label" in str(loads_in(saved("dof,load\n" + 6 * '"(7, 1)",4400.5\n')))
     assert "negative" in str(loads_in(saved(6 * "(1,250)\n") + ":decimal=point"))
 
 

@@ -194,6 +194,12 @@ class Reading {
   }
 
   void check_pairs_are_complex(bool point_is_stated) const {
+    if (has_whole_part_ && has_bare_cell_ && cols > 1) {
+      refuse(*file_,
+             "has {} beside plain numbers; if it is a label, leave it out with columns=, or else write a "
+             "point in each part",
+             first_pair_);
+    }
     if (first_pair_.empty() || has_sure_pair_ || (point_is_stated && has_ungrouped_pair_)) return;
     refuse(*file_, "has {}, which may be a complex number or a negative one; {}", first_pair_,
            has_ungrouped_pair_ ? "write a minus, or if it is complex, add decimal=point to the file's name"
@@ -244,6 +250,10 @@ class Reading {
 
   void note_pair(std::string_view cell) {
     if (first_pair_.empty()) first_pair_ = fmt::format("{:?} on line {}", cell.substr(0, kMostQuoted), line_);
+    const std::size_t comma = cell.find(',');
+    has_whole_part_ |=
+        decimal_.sign == '.' && comma != cell.npos && (cell.find('.') > comma || cell.rfind('.') < comma);
+    if (has_sure_pair_) return;
     has_ungrouped_pair_ |= !may_be_a_debit(cell, '.');
     has_sure_pair_ = !may_be_a_debit(cell, '.') && !may_be_a_debit(cell, ',');
   }
@@ -300,7 +310,7 @@ class Reading {
       row.push_back(*value);
       fractions_ += cell.find(decimal_.sign) != cell.npos;
       is_complex |= value->imaginary.has_value();
-      if (cell.starts_with('(') && !has_sure_pair_) note_pair(cell);
+      cell.starts_with('(') ? note_pair(cell) : void(has_bare_cell_ = true);
       const double parts[] = {value->real, value->imaginary.value_or(0)};
       hash_ = 31 * hash_ + std::hash<std::string_view>()(bytes_of(parts));
       ++numbers_;
@@ -338,7 +348,7 @@ class Reading {
   Index skipped_line_ = 0, numbers_skipped_ = 0;  // of the heading that begins with the most
   std::vector<FinerSplit> finer_splits_;
   std::string first_pair_;  // in brackets, with its line
-  bool has_ungrouped_pair_ = false, has_sure_pair_ = false;
+  bool has_ungrouped_pair_ = false, has_sure_pair_ = false, has_whole_part_ = false, has_bare_cell_ = false;
   NumberLengths lengths_;
   bool ends_in_a_number_ = false;
   std::array<Numbering, 2> leading_;
