@@ -6,7 +6,8 @@
 
 **Fix.** The verdict looks at each load case itself, so every client and path is served. The rule for text says whether loads are computed ones, and float32's bits count too.
 Each load's error is half a unit of its last digit. One row of the inverse gives the standard deviation of x, and three of those are held against the tenth.
-An x that has three digits itself shows that b was an exact product.
+An x that has at most six digits itself shows that b was an exact product; an independent check found that three were too few.
+Short loads that balance exactly on very weak springs are refused, since rounded ones can balance by chance.
 
 **Not chosen.** The worst case, as for text. It grows with √n, and would refuse random matrices with loads of three decimals.
 

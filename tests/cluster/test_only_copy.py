@@ -156,8 +156,8 @@ def test_integers_of_either_width_are_served_rightly_or_stop_the_program(scratch
 def test_the_lapack_that_comes_with_a_blas_does_not_pass_for_one_that_the_linker_has_dropped(
         scratch: Path) -> None:
     build = f"gfortran -fuse-ld=gold -fdefault-integer-8 {CALLERS}/determinant.f90 {RELINKED}"
-    stopped = run(scratch, f"{build} -lfarsolve_lapack -l:liblapack64.so.3 -Wl,--no-as-needed -lblas; ./a.out",
-                  2, FARSOLVE_FROM_N=99)
+    libraries = "-lfarsolve_lapack -l:liblapack64.so.3 -Wl,--no-as-needed -lblas"
+    stopped = run(scratch, f"{build} {libraries}; ./a.out", 2, FARSOLVE_FROM_N=99)
     assert not stopped.stdout and "--no-as-needed" in stopped.stderr
 
 

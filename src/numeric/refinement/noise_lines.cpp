@@ -8,6 +8,9 @@
 namespace farsolve::numeric {
 namespace {
 
+// Lines that are this many powers of two under the others may be noise. The tractions of boundary elements
+// in SI units come to 46.
+constexpr int kNoiseExponent = 51;
 constexpr int kFaintestNoise = 63, kGap = 6, kWidestUnit = 20;
 constexpr std::size_t kMostUnits = 4;
 constexpr Index kFewestAlike = 5;
@@ -77,13 +80,19 @@ std::vector<Index> columns_of_noise(const RemoteSystem<E>& system) {
   const auto unit = Matrix<E>::zeros(n, 1);
   unit(columns[0], 0) = 1;
   const Matrix<double> scaled = system.multiply(unit, Summation::working).absolute_sum;
-  Index nonzero = 0;
+  // Scales are mended where an interface's typed entries hide the others.
+  const bool was_hidden = !system.scaling.unmended_row_exponents.empty();
+  std::vector<double> faint;
   for (Index i = 0; i < n; ++i) {
-    if (scaled(i, 0) >= wide_power_of_two(system.scaling.row_exponents[i] - kTypedExponent)) return {};
-    nonzero += scaled(i, 0) > 0;
+    const bool is_typed = scaled(i, 0) >= wide_power_of_two(rows[i] - kTypedExponent);
+    if (is_typed && !was_hidden) return {};
+    if (!is_typed && scaled(i, 0) > 0) faint.push_back(std::ldexp(scaled(i, 0), -rows[i]));
   }
-  // Many full ones are the tractions of a very small body.
-  return are_few(columns, n) || 4 * nonzero <= n ? columns : std::vector<Index>();
+  if (faint.empty()) return {};
+  // Many full ones are the tractions of a very small body, whose entries fall off with the distance.
+  const bool is_flat = was_hidden && std::ranges::max(faint) < 10 * median(faint);
+  const bool is_sparse = (was_hidden ? 16 : 4) * std::ssize(faint) <= n;
+  return are_few(columns, n) || is_sparse || is_flat ? columns : std::vector<Index>();
 }
 
 FaintRows::FaintRows(const Scaling& scaling) {

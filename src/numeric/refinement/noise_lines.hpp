@@ -8,10 +8,6 @@
 // in between.
 namespace farsolve::numeric {
 
-// Lines that are this many powers of two under the others may be noise. The tractions of boundary elements
-// in SI units come to 49.
-inline constexpr int kNoiseExponent = 51;
-
 // Such columns, unless the stated scales explain them. It takes a pass if their sizes suggest any.
 template <Entry E>
 std::vector<Index> columns_of_noise(const RemoteSystem<E>& system);

@@ -1,5 +1,7 @@
 #include "numeric/refinement/rounded_loads.hpp"
 
+#include <set>
+
 #include "core/digits.hpp"
 #include "core/probe.hpp"
 #include "numeric/last_digits.hpp"
@@ -10,6 +12,8 @@ namespace {
 
 constexpr std::size_t kSampled = 256;
 constexpr double kDeviations = 3;
+constexpr int kMostRoundDigits = 6;
+constexpr double kRound = 1e-4;  // of a unit in the last of them
 constexpr Goal kRoughly{&Errors::relative_residual, 1e-3, 1e-2};
 
 // Some stretches, since a ramp shows only in neighbours.
@@ -155,15 +159,24 @@ class Inspection {
     });
   }
 
-  // Rounding that matters would leave no x of three digits. Then b is the exact product of short numbers.
+  // Rounding that matters would leave no x of few digits. Then b is the exact product of short numbers.
   bool is_round(Trial<E> trial) const {
     Vector<E> x(n_);
     tools_.gate.unscale(trial, x);
     const std::span<double> numbers = as_reals(std::span(x));
-    const double unit = std::pow(10., std::floor(std::log10(max_abs<E>({x.data(), n_, 1, n_}))) - 2);
-    const auto is_whole = [&](double number) { return std::abs(std::remainder(number, unit)) < 1e-3 * unit; };
-    return std::ranges::all_of(numbers, is_whole) &&
-           std::ranges::count_if(numbers, [&](double number) { return std::abs(number) > unit / 2; }) >= 3;
+    double unit = std::pow(10., std::floor(std::log10(max_abs<E>({x.data(), n_, 1, n_}))));
+    for (int digits = 1; digits <= kMostRoundDigits; ++digits, unit /= 10) {
+      std::set<double> multiples;
+      double off = 0;
+      for (auto number = numbers.begin(); number != numbers.end() && off < kRound; ++number) {
+        off = worst(off, std::abs(std::remainder(*number, unit)) / unit);
+        if (multiples.size() < 2 && std::abs(*number) > unit / 2)
+          multiples.insert(std::round(std::abs(*number) / unit));
+      }
+      // A single size is round by chance more often.
+      if (off < (multiples.size() < 2 ? kRound / 10 : kRound)) return true;
+    }
+    return false;
   }
 
   const Tools<E>& tools_;

@@ -4,7 +4,6 @@
 
 #include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/low_rank/ordering/clusters.hpp"
-#include "numeric/refinement/noise_lines.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
@@ -85,10 +84,6 @@ std::optional<Survey> mend(const Surveyor& surveyor, const Survey& first, std::s
     surveyor.compute([&] { outgrown = rescaler->learn(latest->neighbours, rescaling); });
     if (std::max(outgrown, latest->misscaled) <= few + first.misscaled / 32) break;
   }
-  // What must be raised so far is noise in place of zeros, and the matrix as singular as it looks.
-  if (std::ranges::count_if(rescaling.columns, [](int by) { return by >= kNoiseExponent - kLeastRaise; }) >
-      few)
-    return std::nullopt;
   return 2 * latest->misscaled <= first.misscaled ? std::move(latest) : std::nullopt;
 }
 

@@ -85,8 +85,11 @@ Problem with_interface(double felt) {
 TEST(FaintColumns, ThatAnInterfaceHidesAreRaisedByLowRankUnlessTheyAreNoise) {
   const Answer<double> sound = Ladder(with_interface(1e-11), {.low_rank = true}).first_rung();
   EXPECT_EQ(sound.verdict, Verdict::solved) << sound.reason;
+  const Problem loose = with_interface(0);
+  copy<double>(gaussian(120, 400, 1), loose.stored.block(0, 0, 120, 400));
+  for (Index k = 0; k < 120 * 400; ++k) loose.a(k / 120, k % 120) *= kNoise;
   for (const bool low_rank : {false, true})
-    EXPECT_NE(climb_ladder(with_interface(kNoise), {.low_rank = low_rank}).verdict, Verdict::solved);
+    EXPECT_NE(climb_ladder(loose, {.low_rank = low_rank}).verdict, Verdict::solved);
 }
 
 // In a patch test the tractions are zero, and their errors are small only beside their stated size.

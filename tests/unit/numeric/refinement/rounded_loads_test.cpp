@@ -47,6 +47,13 @@ TEST(ShortNumbers, OfLoadsThatAreExactProductsOrRampsAreSolved) {
     return problem.aim_at(x), with_loads_as("{:.2f}", problem);
   };
   EXPECT_EQ(count_of_others(true, "loads that are exact products", product), 0);
+  const auto column = [](std::uint64_t seed) {
+    const Problem problem = saved_as("{:.9f}", Problem("condition-1e8", order_for(seed), seed));
+    for (Index i = 0; i < problem.n; ++i)
+      problem.b(i, 0) = problem.a(i, 7) = std::round(1e6 * problem.a(i, 7)) / 1e6;
+    return problem;
+  };
+  EXPECT_EQ(count_of_others(true, "a load that is a column", column), 0);
   const auto ramp = [](std::uint64_t seed) {
     const Problem problem(order_for(seed));
     for (Index i = 0; i < problem.n; ++i) {
