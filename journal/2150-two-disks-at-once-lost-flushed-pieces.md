@@ -19,6 +19,8 @@ After a fault, and at the commit, a stripe that has lost its maker or too many f
 
 The parts of such an upload had two copies too, if a later upload under the same id had senders that stay. They now get their parity at once.
 
+Up to four workers make no stripes. An independent check of this fix flushed columns on four, added four, and lost them with three disks. Each worker now hands its pieces over anew once the cluster needs stripes, and after each start. A first version skipped that at a start if it held some fragment of the upload, and lost to the same check. `farsolve cluster` does not count pieces, so it does not show the seconds that this takes.
+
 The changed timing also showed that a piece which was damaged before it was staged could be reported as a conflict. A conflict is now checked against the pieces' digests first.
 
 **Test.** `FlushedColumns`, `LeavingWithFlushedColumns.ByAMinorityOfDisksAtOnceLosesNone`, and `test_flushed_blocks.py`, which fails on 2d9b0fdc. The three tests of a loss beyond the promise now lose the parity too.

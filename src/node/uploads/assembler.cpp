@@ -9,6 +9,7 @@
 #include "core/validation.hpp"
 #include "node/uploads/homes.hpp"
 #include "node/uploads/part_gathering.hpp"
+#include "node/uploads/pieces_after_growth.hpp"
 #include "node/uploads/rescue.hpp"
 #include "node/uploads/stripe_mender.hpp"
 
@@ -90,6 +91,13 @@ bool are_needed(const UploadKey& upload, control::JobTable& table, Disk& disk, c
   return by(table.peek(upload.job_id)) || by(table.get(upload.job_id));
 }
 
+bool senders_stay(const UploadKey& upload, control::JobTable& table) {
+  const auto job = table.peek(upload.job_id);
+  return job && std::ranges::any_of(job->uploads(), [&](const pb::Upload& listed) {
+           return listed.number() == upload.number && listed.rereadable();
+         });
+}
+
 }  // namespace
 
 Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory,
@@ -117,10 +125,14 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
                                              })) {
   serve();
   scope_.spawn([this] {
-    for (;;) {
+    const auto protect = [this](const UploadKey& upload, const auto& records) {
+      if (!senders_stay(upload, table_)) distribute(upload, records, store::Redundancy::full);
+    };
+    for (PiecesAfterGrowth after_growth;;) {
       const Seconds fair_share(double(directory_.workers().size()) / kCollectionsPerSecond);
       sleep_for(std::max(kLeastCollectionInterval, fair_share));
       collect();
+      after_growth.look(directory_, staged_, protect);
     }
   });
 }
@@ -420,11 +432,7 @@ std::vector<UploadKey> Assembler::needed_uploads(bool with_backups) {
   std::vector<UploadKey> uploads = staged_.uploads();
   if (!with_backups) return uploads;
   std::erase_if(uploads, [this](const UploadKey& upload) {
-    if (spares_backups(disk_, store_, directory_, upload.parts)) return true;
-    const auto job = table_.peek(upload.job_id);
-    return job && std::ranges::any_of(job->uploads(), [&](const pb::Upload& listed) {
-             return listed.number() == upload.number && listed.rereadable();
-           });
+    return spares_backups(disk_, store_, directory_, upload.parts) || senders_stay(upload, table_);
   });
   return uploads;
 }

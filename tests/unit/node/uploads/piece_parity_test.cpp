@@ -172,6 +172,24 @@ TEST_F(FlushedColumns, KeepTheirSafetyInTheirPartsBesideARivalWhoseSenderStays) 
   });
 }
 
+TEST_F(FlushedColumns, GetParityWhenFourWorkersGrowToEight) {
+  cluster.run([&] {
+    const Names newcomers{"a2", "b2", "c2", "d2"};
+    for (const std::string& name : newcomers) {
+      cluster.world.node(name).crash();
+      const auto remove = [&](Worker& worker) { return worker.members().remove(name); };
+      ASSERT_TRUE(world::eventually([&] { return cluster.at("a1", remove).ok(); }));
+    }
+    sleep_for(Seconds(20));
+    put_half(0).value();
+    ASSERT_EQ(fragments(), 0);
+    replace_disks(newcomers);
+    sleep_for(Seconds(15));
+    replace_disks({"b1", "c1", "d1"});
+    expect_the_other_half_to_suffice();
+  });
+}
+
 TEST_F(FlushedColumns, LeaveNoParityBehindInTheirParts) {
   cluster.run([&] {
     put_half(0).value();
