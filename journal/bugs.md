@@ -460,3 +460,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2311 [Leaving a named model's factors deleted its x](2311-leaving-a-named-models-factors-deleted-x.md)
 - 2312 [Another library's LAPACK passed for the program's](2312-another-librarys-lapack.md)
 - 2313 [A load case's cache passed for a longer pin](2313-a-cache-passed-for-a-longer-pin.md)
+- 2400 [Tests that could fail though the service was right](2400-tests-that-raced-the-service.md)

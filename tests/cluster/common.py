@@ -2,6 +2,7 @@
 
 import uuid
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from farsolve_audit.trial import Trial
@@ -30,6 +31,13 @@ BUILD_EXAMPLE = "cc -Wall -Wextra -Werror circle.c $(pkg-config --cflags --libs 
 
 def new_id() -> str:
     return uuid.uuid4().hex
+
+
+def read_live_files(folder: Path, pattern: str) -> dict[Path, bytes]:
+    """Lists them anew if a node renames or erases one meanwhile."""
+    while True:
+        with suppress(FileNotFoundError):
+            return {file: file.read_bytes() for file in folder.glob(pattern)}
 
 
 def wait_until_it_serves(cluster: Cluster, worker: str) -> None:

@@ -3,6 +3,7 @@
 import hashlib
 import os
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 
 from farsolve_lab import Cluster, Json, holds, program, wait_until
 from farsolve_lab.api import Response
-from farsolve_lab.processes import processor_seconds
+from farsolve_lab.processes import children_of, processor_seconds
 
 
 def digest(data: bytes) -> str:
@@ -108,18 +109,15 @@ def test_a_bad_program_fails_only_its_own_job(new_cluster: NewCluster) -> None:
     assert cluster.ask("wait", "good")["state"] == "solved"
 
 
-def children_of(pid: int) -> list[int]:
-    listings = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for listing in listings for child in listing.read_text().split()]
-
-
 def test_other_jobs_go_on_beside_a_program_that_spins(new_cluster: NewCluster, scratch: Path) -> None:
     cluster = new_cluster(workers=4, settings={"threads": 1, "model_request_cpu_s": 3000})
     commit(cluster, "spinning", "900 spin-midway", method="dense")
 
     def spins() -> bool:
         programs = [child for node in cluster.nodes("worker") if node.pid for child in children_of(node.pid)]
-        return processor_seconds(programs) > 1
+        with suppress(FileNotFoundError, ProcessLookupError):  # a trial's program has just ended
+            return processor_seconds(programs) > 1
+        return False
 
     wait_until(spins, "the program spins")
     np.save(scratch / "A.npy", matrix(900))

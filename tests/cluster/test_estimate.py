@@ -1,5 +1,6 @@
 """`farsolve estimate`. How near its times are is for the benchmarks to say."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from common import Example, NewCluster
@@ -8,8 +9,11 @@ from farsolve_lab import Cluster, issued, program, wait_until
 
 
 def stored_bytes(cluster: Cluster) -> int:
-    segments = [file for node in cluster.nodes("worker") for file in Path(node.data_dir).rglob("*.segment")]
-    return sum(file.stat().st_size for file in segments if file.exists())
+    size = 0
+    for file in cluster.folder.glob("data/worker*/**/*.segment"):
+        with suppress(FileNotFoundError):  # collected since it was listed
+            size += file.stat().st_size
+    return size
 
 
 def test_a_new_cluster_is_measured_once_and_then_learns_from_its_jobs(

@@ -305,8 +305,9 @@ def test_a_coordinator_that_wakes_late_cannot_publish(trial: Trial, meanwhile: s
 @pytest.mark.wan
 def test_a_coordinator_that_wakes_while_its_successor_runs_the_job_cannot_publish(trial: Trial) -> None:
     """Its x would be right too, but its record of the job lacks the recovery that a client has seen."""
+    wake = send(trial, signal.SIGCONT)  # no command may come between the strike and the successor's hold
     job_id, sleeper = "publishing", strike_in_phase(trial, "publishing", signal.SIGSTOP)
-    other, wake = bystander({"coordinator": sleeper}), send(trial, signal.SIGCONT)
+    other = bystander({"coordinator": sleeper})
     with holds.held(job_id, "loading"):
         taken_over = trial.watch(job_id, lambda job: bool(job.get("recoveries")), via=other)
         wake(sleeper)

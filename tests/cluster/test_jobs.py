@@ -13,7 +13,7 @@ import pytest
 from common import Example, NewCluster, new_id
 
 from farsolve_audit.recorder import PROMISED_FIELDS
-from farsolve_lab import Cluster, Json, System, farsolve, wait_until
+from farsolve_lab import Cluster, Json, System, farsolve, holds, wait_until
 from farsolve_lab.processes import peak_resident_bytes
 
 
@@ -216,7 +216,8 @@ def test_new_load_cases_share_a_stored_matrix(cluster: Cluster, scratch: Path) -
 def test_an_evicted_matrix_is_refused_with_advice(new_cluster: NewCluster, example: Example, n: int) -> None:
     cluster = new_cluster(workers=4, settings={"cache_retention_s": 0})
     system = example("random", n)
-    owner = cluster.submit(system)["id"]
+    holds.hold(owner := new_id(), "publishing")
+    cluster.submit(system, id=owner)
 
     def too_little_is_left() -> bool:
         usage = subprocess.run(["du", "--bytes", "--total", *cluster.folder.glob("data/worker*/store")],
@@ -233,6 +234,7 @@ def test_an_evicted_matrix_is_refused_with_advice(new_cluster: NewCluster, examp
         return True
 
     assert not no_piece_is_left(), "the search is blind"
+    holds.release(owner)
     cluster.finish(owner, system)
     # The records alone outweigh the small matrix.
     wait_until(lambda: no_piece_is_left() and (n == 64 or too_little_is_left()), "the eviction", every_s=0.5)

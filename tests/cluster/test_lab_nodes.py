@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -150,7 +151,11 @@ def test_pinned_workers_have_their_cores_to_themselves(new_cluster: NewCluster) 
 
     def cores(leader: int) -> set[int]:
         threads = [t for each in process_group(leader) for t in Path(f"/proc/{each.pid}/task").iterdir()]
-        return {core for thread in threads for core in os.sched_getaffinity(int(thread.name))}
+        found: set[int] = set()
+        for thread in threads:
+            with suppress(ProcessLookupError):  # it has ended since it was listed
+                found |= os.sched_getaffinity(int(thread.name))
+        return found
 
     taken = [cores(pid_of(cluster, worker)) for worker in cluster.workers()]
     assert [len(each) for each in taken] == [1, 1, 1, 1] and len(set().union(*taken)) == 4

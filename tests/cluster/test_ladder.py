@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from common import Example, NewCluster
 
-from farsolve_lab import Cluster, Json, System
+from farsolve_lab import Cluster, Json, System, holds
 
 RUNGS = [("fp32", 40, False), ("fp64", 40, False), ("fp64", 10, False), ("fp64", 10, True), ("fp64", 1, True)]
 
@@ -59,11 +59,19 @@ def test_the_ladder_is_climbed_once_though_everything_restarts(new_cluster: NewC
                                                                hopeless: System) -> None:
     cluster = new_cluster(rtt_ms=100)
     everyone = [node.name for node in cluster.nodes()]
+    holds.hold("hopeless", "loading")
     cluster.submit(hopeless, id="hopeless", panel_width=40)  # on all sites
-    for rung in (2, 5):
+    for rung in range(2, 6):
+        for point in "refining", "loading":  # so it climbs one rung, and no more
+            holds.await_coordinator("hopeless")
+            holds.hold("hopeless", point)
+        holds.await_coordinator("hopeless")
         job = cluster.watch("hopeless", lambda job: len(job["attempts"]) >= rung)
         assert job["state"] == "running", "the job ended before the fault"
-        cluster.restart(*everyone)
+        if rung in (2, 5):
+            holds.hold("hopeless", "loading")  # anew, for the next coordinator
+            cluster.restart(*everyone)
+    holds.release("hopeless")
     assert len(check_exhausted(cluster, "hopeless", hopeless)["recoveries"]) >= 2
 
 

@@ -23,11 +23,18 @@ from farsolve_lab import Cluster, System, issued, program, wait_until
 from farsolve_lab.system import Array
 
 N, RANKS = 333, 6
+RANDOM = np.random.default_rng(0)
 pytestmark = pytest.mark.usefixtures("configured")
 
 
+@pytest.fixture(autouse=True)
+def _own_numbers(request: pytest.FixtureRequest) -> None:
+    """The same in each run: now and then, a random matrix is too near to a singular one for the tolerance."""
+    RANDOM.bit_generator.state = np.random.PCG64(list(request.node.name.encode())).state
+
+
 def random_system(dtype: type = float, n: int = N) -> tuple[Array, Array]:
-    numbers = np.random.default_rng().standard_normal((2, n, n + 2))
+    numbers = RANDOM.standard_normal((2, n, n + 2))
     both = numbers[0] + 1j * numbers[1] if dtype is complex else numbers[0]
     return both[:, :n], both[:, n:]
 

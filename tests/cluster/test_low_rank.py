@@ -307,9 +307,9 @@ def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(
     # The disks turn slow after the ordering.
     cluster.restart(*cluster.workers(), environment={
         "LD_PRELOAD": BUILT / "hanging_calls.so", "HANG_IN": "slow data", "HANG_WHILE": scratch / "slow"})
-    wait_until(lambda: all(node["state"] == "live" for node in cluster.ask("cluster")["nodes"]), "all nodes")
     for worker in cluster.workers():
         wait_until_it_serves(cluster, worker)
+    wait_until(lambda: all(node["state"] == "live" for node in cluster.ask("cluster")["nodes"]), "all nodes")
     cluster.shape(rtt_ms=250)
     # The job waits at each of these points until a watcher has been told of it.
     stops: list[tuple[int | str, str]] = [

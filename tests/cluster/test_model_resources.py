@@ -4,10 +4,11 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from common import ROOT, Example, NewCluster
-from test_computed import children_of, commit
+from test_computed import commit
 
 from farsolve_lab import Cluster, program, wait_until
 from farsolve_lab.command import Running
+from farsolve_lab.processes import children_of
 
 WAYWARD = program().parent / "wayward"
 
@@ -101,7 +102,7 @@ def test_a_model_that_outgrows_its_workers_fails_by_itself(new_cluster: NewClust
     cluster = new_cluster(workers=4, rtt_ms=0, memory_cap_mb=500, settings={"model_memory_mb": 2000})
     with suppress(OSError):  # the trials may outlast the request
         commit(cluster, "greedy", "900 gorge")
-    job = cluster.status("greedy")
+    job = cluster.watch("greedy", lambda job: job["state"] in ("solved", "failed", "paused"))
     assert job["state"] == "failed" and "refused memory" in job["reason"]
     solve(cluster, scratch, "large", "900 open-take 150", timeout=300).wait().checked()
 
@@ -136,11 +137,10 @@ def test_trials_take_no_more_memory_together_than_their_worker_has(new_cluster: 
         return [pid for pid in processes if own_megabytes(pid) >= 200]
 
     def have_taken_turns(pid: int = worker.pid) -> bool:
-        with suppress(OSError):  # a thread has ended
-            large = large_among(children_of(pid))
-            # One that has passed its count lives until its watcher's next look.
-            wait_until(lambda: len(large_among(large)) <= 1, "all trials but one to give way", 30)
-            served.update(large)
+        large = large_among(children_of(pid))
+        # One that has passed its count lives until its watcher's next look.
+        wait_until(lambda: len(large_among(large)) <= 1, "all trials but one to give way", 30)
+        served.update(large)
         return len(served) >= 3
 
     with ExitStack() as clients:

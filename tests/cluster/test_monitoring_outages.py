@@ -1,6 +1,6 @@
 """What the doctor and the metrics say when nodes are gone."""
 
-from common import NewCluster
+from common import NewCluster, read_live_files
 from voting import etcdctl
 
 from farsolve_lab import wait_until
@@ -18,6 +18,10 @@ def test_the_doctor_and_the_metrics_tell_of_just_the_nodes_that_the_cluster_has(
         page = cluster.request("GET", "/metrics", via=cluster.ask("cluster")["coordinator"]).body.decode()
         return page if 'voter="voter1"} 2000000000' in page else None
 
+    def has_saved_the_roster() -> bool:
+        saved = read_live_files(cluster.folder, "data/worker1/control/bookmark").values()
+        return any(all(name.encode().hex() in text.decode() for name in truth) for text in saved)
+
     def awaits_recovery() -> bool:
         return b"\nfarsolve_awaiting_recovery 1" in cluster.request("GET", "/metrics", via="worker1").body
 
@@ -27,6 +31,7 @@ def test_the_doctor_and_the_metrics_tell_of_just_the_nodes_that_the_cluster_has(
                              if "{voter=" in line]
 
     truth = {"worker1": True, "worker2": True, "worker3": False, "worker4": False}
+    wait_until(has_saved_the_roster, "worker1 to know every worker from its disk")
     cluster.kill(*cluster.voters(), *cluster.workers())
     cluster.restart("worker1", "worker2")
     wait_until(lambda: examined() == truth, "the doctor to know the workers without a quorum")

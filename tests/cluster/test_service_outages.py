@@ -188,7 +188,8 @@ def test_a_drained_worker_has_no_part_in_new_jobs(new_cluster: NewCluster, examp
     for via in cluster.workers():
         wait_until(lambda: "drained" in [node["state"] for node in cluster.ask("cluster", via=via)["nodes"]],
                    "the drain")
-    cluster.submit(system, id="later", panel_width=12)
-    assert cluster.watch("later", lambda job: job["step"] > 0)["state"] == "running"
-    cluster.kill(leaver)
+    with holds.held("later", 124):  # of 125
+        cluster.submit(system, id="later", panel_width=12)
+        assert cluster.watch("later", lambda job: job["step"] > 0)["state"] == "running"
+        cluster.kill(leaver)
     assert cluster.finish("later", system)["recoveries"] == []

@@ -44,7 +44,9 @@ def test_a_worker_whose_time_is_nearly_up_drains_stops_and_is_removed(
             batch.send_signal(signal.Signals[f"SIG{warning}"])
         said = batch.communicate(timeout=600)[0]
     assert batch.returncode == 0 and re.search("(?s)worker2 is drained.*worker2 is removed", said)
-    assert "worker2" not in [node["name"] for node in cluster.ask("cluster")["nodes"]]
+    for via in set(cluster.workers()) - {"worker2"}:  # each hears of it at its next look
+        wait_until(lambda: all(one["name"] != "worker2" for one in cluster.ask("cluster", via=via)["nodes"]),
+                   "the removal", timeout_s=30)
     assert cluster.finish(job["id"], system)["matrix"]["stored"]
 
 

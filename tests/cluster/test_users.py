@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from common import NOT_ALLOWED, UNAVAILABLE, Example, NewCluster
+from common import NOT_ALLOWED, UNAVAILABLE, Example, NewCluster, read_live_files, wait_until_it_serves
 
 from farsolve_lab import Cluster, Json, System, wait_until
 
@@ -56,8 +56,7 @@ def test_a_token_is_stored_nowhere_but_in_a_private_client_file(cluster: Cluster
     patterns = ["nodes/*.toml", "logs/*", "data/*/control/*", "data/*/audit/*", "data/voter1/etcd/**/*.wal"]
     for pattern in patterns:
         assert wait_until(lambda: list(cluster.folder.glob(pattern)), pattern)
-        for file in cluster.folder.glob(pattern):
-            contents = b"" if file.suffix == ".new" else file.read_bytes()
+        for file, contents in read_live_files(cluster.folder, pattern).items():
             assert not any(form in contents for form in forms), file
 
 
@@ -151,7 +150,7 @@ def test_no_file_of_a_node_revives_a_token_or_makes_it_the_first_admins(new_clus
         file = Path(cluster.node(worker).config)
         file.write_text(file.read_text().replace(first, hashlib.sha256(tokens[name].encode()).hexdigest()))
         cluster.restart(worker)
-        cluster.ask("list", via=worker)
+        wait_until_it_serves(cluster, worker)
 
     def holder(name: str) -> object:
         return cluster.request("GET", "/v1/me", token=tokens[name], via=named_by[name]).json.get("name")
@@ -419,7 +418,7 @@ def test_the_audit_log_outlives_workers_that_are_retired_one_by_one(new_cluster:
 
     def holders() -> list[str]:
         return [node.name for node in cluster.nodes("worker")
-                if any(b"mallory" in file.read_bytes() for file in Path(node.data_dir).glob("audit/*"))]
+                if any(b"mallory" in log for log in read_live_files(Path(node.data_dir), "audit/*").values())]
 
     def state(name: str) -> str:
         return next(node["state"] for node in cluster.ask("cluster")["nodes"] if node["name"] == name)

@@ -17,6 +17,14 @@ class Process:
     stopped: bool
 
 
+def children_of(pid: int) -> list[int]:
+    children: list[int] = []
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):  # it has ended since it was listed
+            children += map(int, (thread / "children").read_text().split())
+    return children
+
+
 def process_group(leader: int) -> list[Process]:
     """The living members of a process group."""
     members = []

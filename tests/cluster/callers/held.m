@@ -1,4 +1,5 @@
 % Factor now, solve later.
+randn('state', 1);
 n = 90;
 A = randn(n) + 1i * randn(n);
 b = randn(n, 3);
