@@ -248,8 +248,15 @@ TEST_F(SavedRightHandSides, GiveWayToTheResultOnFullDisks) {
   run([&] {
     solve_some(1);
     wait_for_saved(3);
-    leave_free(7500 * kKiB);  // too little for a whole copy of x
     cluster.world.conditions().work_time = Seconds(0.05);
+    // Too little for a whole copy of x, also once the job has erased its earlier batches' replies.
+    for (; counted("solve.result_waits_for_disk") == 0 && look().state() == pb::RUNNING;
+         sleep_for(Seconds(0.01))) {
+      for (world::Node& node : cluster.world.nodes()) {
+        world::Drive& drive = node.drive();
+        if (drive.space().free > 7500 * kKiB) drive.set_capacity(drive.used() + 7500 * kKiB);
+      }
+    }
     EXPECT_TRUE(world::eventually([&] { return look().state() == pb::SOLVED; })) << look().reason();
     EXPECT_LT(residual(cases), 1e-11);
   });
