@@ -10,6 +10,6 @@ Found by an independent check of the clients.
 
 **Test.** `test_result_replaces_an_earlier_x_but_not_the_jobs_own_b`.
 
-**Cost.** `result` reads up to 8 MiB of the file that it replaces, or all of a text.
+**Cost.** `result` reads up to 8 MiB of the file that it replaces, or all of a text, once for each order and raw type. The first fix had overlooked raw files.
 
 **What is left.** A small b that is followed by scales has another digest. The loads of another job cannot be told from its x.

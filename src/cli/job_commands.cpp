@@ -39,6 +39,20 @@ bool holds_b_of(const Json& job, const std::string& name) {
          job.at("result_sha256") != client::digest_of_rows(loads);
 }
 
+void check_is_not_b(const Json& job, const std::string& file) {
+  std::vector<std::string> readings{file, file + ":order=C", file + ":order=F"};
+  for (const char* dtype : {"float64", "float32", "complex128", "complex64"}) {
+    for (const char order : {'C', 'F'}) {
+      readings.push_back(fmt::format("{}:dtype={},order={},shape={}x{}", file, dtype, order,
+                                     job.value("n", 0), job.value("rhs_count", 0)));
+    }
+  }
+  for (const std::string& reading : readings) {
+    if (const auto is_b = capture([&] { return holds_b_of(job, reading); }); is_b && is_b.value())
+      throw Failure(error(Code::invalid, "{} holds b; write x to a file of its own", file));
+  }
+}
+
 void result(Invocation& invocation, const Options& options) {
   if (options.group) return write_results_of_group(invocation, *options.group, options.output);
   client::ArrayWriter output(options.output);
@@ -51,8 +65,7 @@ void result(Invocation& invocation, const Options& options) {
     throw Failure(error(Code::unavailable, "job {0} is {1}, and has no result yet; try `farsolve wait {0}`",
                         options.id, job.at("state").get<std::string>()));
   }
-  if (const auto is_b = capture([&] { return holds_b_of(job, options.output); }); is_b && is_b.value())
-    throw Failure(error(Code::invalid, "{} holds b; write x to a file of its own", options.output));
+  check_is_not_b(job, output.file().name());
   if (job.at("state") == "solved") write_result(*cluster, job, output).value();
   report_ending(invocation, job);
 }

@@ -102,10 +102,12 @@ def test_an_outcome_gives_its_own_x_or_an_error(configured):
 
 def test_result_replaces_an_earlier_x_but_not_the_jobs_own_b(cluster, scratch):
     np.savetxt("b.txt", B), np.save("waves.npy", A * (1 + 2j)), np.save("eye.npy", np.eye(N))
+    B.tofile("b.bin")
     for matrix in ("A.npy", "waves.npy"):
         job = cluster.ask("solve", matrix, "b.npy", output="x.npy")["id"]
         before = contents(scratch)
-        assert [cluster.run("result", job, output=name).code for name in ("b.npy", "b.txt", "x.npy")] == \
-            [BAD_INPUT, BAD_INPUT, 0]
+        for name in ("b.npy", "b.txt", "b.bin"):
+            assert cluster.run("result", job, output=name).code == BAD_INPUT
+        cluster.ask("result", job, output="x.npy")
         assert contents(scratch) == before
     cluster.ask("result", cluster.ask("solve", "eye.npy", "b.npy", output="x.npy")["id"], output="x.npy")
