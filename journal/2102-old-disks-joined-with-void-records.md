@@ -12,4 +12,4 @@
 
 **Tests.** `LostKnowledge.ADiskThatWasGivenUp*`, `MembersKeepTheirJobs*`, `Founding.CountsEmptyDisks*`, `TakesNoWipedDisk*`.
 
-**Cost.** More recoveries need `--force`.
+**Cost.** More recoveries need `--force`, or the empty workers' names. The simulation's operator now gives those too; a seed in which 7 of 13 disks were gone had waited for them.

@@ -47,7 +47,7 @@ void Faults::wipe_all_workers() {
 }
 
 // A worker may not have joined again when others go for good and the voters start anew. Then no majority has
-// its disks, and the operator has to give those others up.
+// its disks, and the operator has to give up those others, and the former disks of the empty ones.
 void Faults::give_up_the_gone_if_awaited() {
   const auto is_awaited = [this] {
     return std::ranges::any_of(cluster_.workers(), [this](const Node* machine) {
@@ -56,10 +56,13 @@ void Faults::give_up_the_gone_if_awaited() {
              !worker->members().history().disk_has_past();
     });
   };
-  const auto recover = [gone = fault_budget_.gone()](node::Worker& worker) {
-    return worker.records().recover({gone});
-  };
   for (sleep_for(kTimeToStart); is_awaited(); sleep_for(Seconds(1))) {
+    control::Orders orders{fault_budget_.gone()};
+    for (const Node* machine : cluster_.workers()) {
+      node::Worker* worker = cluster_.process(*machine);
+      if (worker && !worker->members().history().disk_has_past()) orders.without.insert(machine->name());
+    }
+    const auto recover = [orders](node::Worker& worker) { return worker.records().recover(orders); };
     if (cluster_.ask(*rng_.pick(cluster_.workers()), recover)) return note("gone_were_given_up", "");
   }
 }
