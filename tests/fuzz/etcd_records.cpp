@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "control/etcd/value_checksum.hpp"
+#include "core/data_format.hpp"
 #include "tests/fuzz/support/story.hpp"
 #include "tests/fuzz/support/tamper.hpp"
 
@@ -17,8 +18,10 @@ void rewrite_victims(node::Cluster& cluster, Trigger& trigger) {
     Choices* choices =
         writer == rot.address() ? nullptr : trigger.sees(folder == "cluster" ? entry.key : folder);
     if (!choices) return;
+    const std::string_view fields = control::without_checksum(entry);
     pending.push_back(
-        {.puts = {{entry.key, tampered_message(std::string(control::without_checksum(entry)), *choices)}}});
+        {.puts = {{entry.key,
+                   tampered_message(fields == entry.value ? entry.value : stamped(fields), *choices)}}});
     chosen.notify();
   });
   const std::shared_ptr<void> stop_observing(nullptr, [&](void*) { cluster.etcd.on_write({}); });
