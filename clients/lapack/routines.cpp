@@ -26,7 +26,7 @@ constexpr std::size_t kOneLetter = 1;  // Fortran passes a text's length after a
 
 int send_and_factor(const char* name, const farsolve_array& a, Marks marks, farsolve_job& job) {
   const bool is_real = a.type == FARSOLVE_REAL || a.type == FARSOLVE_REAL_SINGLE;
-  RoomWait room(name);
+  RoomWait room(name, a.rows);
   for (int rounds = 0;; ::sleep(1)) {
     int code = job ? FARSOLVE_OK
                    : farsolve_open_only_copy(marks.job_id().c_str(), a.rows,

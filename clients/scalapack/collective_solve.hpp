@@ -217,7 +217,7 @@ class CollectiveSolve {
   farsolve_job job_ = 0;
   std::string keep_;  // for p?gesv only. Without it, A is pinned for as long as the program may need it
   Marks marks_;
-  RoomWait room_{name_};
+  RoomWait room_{name_, a_.rows};
   bool is_negative_ = false;
   Trouble trouble_ = Trouble::none;  // that this process has met in this round
   std::vector<double> whole_b_;      // at the root, and later x; elsewhere one column

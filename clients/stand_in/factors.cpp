@@ -159,7 +159,12 @@ bool Factors::unpin_a_spent_one(const char* routine) {
   return std::erase_if(table, [&](const auto& entry) { return entry.second == oldest; }) > 0;
 }
 
-bool Factors::are_any_pinned() { return std::lock_guard(table_mutex), !table.empty(); }
+int64_t Factors::pinned_entries() {
+  const std::lock_guard lock(table_mutex);
+  int64_t entries = 0;
+  for (const auto& [key, factors] : table) entries += factors->n_ * factors->n_;
+  return entries;
+}
 
 void Factors::discard(const farsolve_array& a) {
   if (!Marks::begin(a)) return;

@@ -41,7 +41,7 @@ class Factors {
   static void note_as_spent(Marks marks);
   // The oldest, and says so. Returns whether there was one.
   static bool unpin_a_spent_one(const char* routine);
-  static bool are_any_pinned();
+  static int64_t pinned_entries();
   // Deletes a matrix whose marks the program will never see.
   static void discard(const farsolve_array& a);
   // Then the program is set up rightly and well under way, and its factorisations wait through any outage.

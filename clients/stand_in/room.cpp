@@ -35,7 +35,8 @@ RoomWait::Advice RoomWait::after(int code, Marks marks) {
     return stuck_since_.reset(), Advice::none;
 
   if (!std::exchange(has_spoken_, true)) say(routine_, message);
-  if (std::strstr(message, kFilledByPins) && Factors::are_any_pinned()) {
+  // Smaller pins are not what is in the way, and those of others may end.
+  if (std::strstr(message, kFilledByPins) && 4 * Factors::pinned_entries() >= n_ * n_) {
     if (!has_lasted(has_unpinned_ ? kTimeToFree : kTimeToConfirm)) return Advice::try_again;
     if (!Factors::unpin_a_spent_one(routine_)) {
       if (!has_lasted(kTimeToFree)) return Advice::try_again;

@@ -14,7 +14,7 @@ class RoomWait {
  public:
   enum class Advice { none, try_again, give_up };
 
-  explicit RoomWait(const char* routine) : routine_(routine) {}
+  RoomWait(const char* routine, int64_t n) : routine_(routine), n_(n) {}
   // Given the code of this thread's latest call. Unless the advice is none, it has said what there is to say.
   Advice after(int code, Marks marks);
 
@@ -24,6 +24,7 @@ class RoomWait {
   bool has_lasted(Clock::duration time);
 
   const char* const routine_;
+  const int64_t n_;
   std::optional<Clock::time_point> stuck_since_;
   bool has_spoken_ = false, has_unpinned_ = false;
 };

@@ -74,3 +74,14 @@ def test_a_loop_of_pdgesv_over_arrays_that_it_keeps_goes_on(new_cluster: NewClus
     user = cluster if short == "disks" else new_user(cluster, max_stored_gb=0.035)
     done = run(kept_arrays, "./a.out 6 1400 1", FARSOLVE_CONFIG=user.config)
     assert done.stdout == 3 * TWO_MATRICES and "no longer pinned" in done.stderr
+
+
+def test_a_program_with_a_tiny_pin_waits_for_anothers_to_end(new_cluster: NewCluster, example: Example,
+                                                             scratch: Path) -> None:
+    cluster = new_cluster(workers=4, settings={"disk_mb": 30})
+    user = new_user(cluster)
+    cluster.solve(example("random", 1900), keep="25s")
+    assert "no longer pinned" not in run_python(scratch, """
+        small = sl.lu_factor(a[:30, :30]), sl.lapack.dgesv(a[:30, :30], x[:30])
+        assert sl.lapack.dgetrf(random.standard_normal((1900, 1900)))[2] == 0
+        """, user.config)
