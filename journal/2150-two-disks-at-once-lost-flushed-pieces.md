@@ -26,3 +26,5 @@ The changed timing also showed that a piece which was damaged before it was stag
 **Test.** `FlushedColumns`, `LeavingWithFlushedColumns.ByAMinorityOfDisksAtOnceLosesNone`, and `test_flushed_blocks.py`, which fails on 2d9b0fdc. The three tests of a loss beyond the promise now lose the parity too.
 
 **Cost.** For senders of columns or tiles that do not stay, on five workers or more: 1.6 to 2.1 times the matrix more is sent and written, and a request takes one more round trip, to all workers. Requests of under 3 kB for each worker take more room than that, unless they arrive together. Whole rows pay nothing.
+
+**Left.** The figures of protection leave stripes out. An independent check wiped three disks, got the all-clear a second later, wiped three more, and lost pieces. With 35 s between them it lost none.

@@ -1,7 +1,9 @@
 // `drain`, `may-stop` and `remove` say yes only once all that the worker holds is known to be elsewhere.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "farsolve/stripes.pb.h"
 #include "tests/unit/node/api/operated_cluster.hpp"
 
 namespace farsolve::node {
@@ -133,6 +135,23 @@ TEST_F(LeavingWithFlushedColumns, ByAMinorityOfDisksAtOnceLosesNone) {
     for (const char* name : {"b1", "c1"}) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
     replace_disk("d1");
     expect_the_other_half_to_suffice();
+  });
+}
+
+// A known issue: the figures leave stripes out. Here none can be mended.
+TEST_F(LeavingWithFlushedColumns, IsExpectedToFailToHoldBackTheAllClear) {
+  run([&] {
+    put_half(0);
+    cluster.world.links().set_filter([](const Address&, const Address&, Packet& packet) {
+      const std::uint64_t kind = message_kind<pb::StripeFragment>();
+      return packet.header.find(reinterpret_cast<const char*>(&kind), 0, sizeof kind) == std::string::npos;
+    });
+    for (const char* name : {"b1", "c1", "d1"}) replace_disk(name);
+    const bool all_clear = world::eventually([&] {
+      const Json figures = send("GET", "/v1/cluster")["protection"];
+      return figures["complete"] == true && figures["tolerance"] >= 3;
+    });
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(all_clear), "all_clear");
   });
 }
 
