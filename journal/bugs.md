@@ -389,47 +389,6 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2076 [A load case that shared passes saved an attempt without a log](2076-a-load-case-that-shared-passes-saved-an-attempt-without-a-log.md)
 - 2077 [What the fixes since 6eb1987f cost the main job](2077-what-the-fixes-since-6eb1987f-cost-the-main-job.md)
 - 2078 [The dashboard's slow worker was not slow on a busy machine](2078-the-dashboards-slow-worker-was-not-slow-on-a-busy-machine.md)
-- 2350 [A frozen coordinator ran on for a moment](2350-a-frozen-coordinator-ran-on-for-a-moment.md)
-- 2351 [Ordinary files were refused](2351-ordinary-files-were-refused.md)
-- 2352 [An upgraded cluster kept the earlier defaults](2352-an-upgraded-cluster-kept-the-earlier-defaults.md)
-- 2353 [result replaced the job's own b](2353-result-replaced-the-jobs-own-b.md)
-- 2354 [A load case took a vector in place of n load cases](2354-a-load-case-took-a-vector-in-place-of-n-load-cases.md)
-- 2355 [Raw files and pipes ignored options](2355-raw-files-and-pipes-ignored-options.md)
-- 2200 [A hanging model kept others waiting for memory](2200-a-hanging-model-kept-others-waiting-for-memory.md)
-- 2201 [A model that outgrew its worker was tried for ever](2201-a-model-that-outgrew-its-worker-was-tried-for-ever.md)
-- 2202 [The processes of trials were not counted](2202-the-processes-of-trials-were-not-counted.md)
-- 2203 [A deletion during an opening crashed the worker](2203-a-deletion-during-an-opening-crashed-the-worker.md)
-- 2204 [Requests that name only an id met a later job](2204-requests-that-name-only-an-id-met-a-later-job.md)
-- 2205 [A plain upload inherited shares by name and shape](2205-a-plain-upload-inherited-shares-by-name-and-shape.md)
-- 2206 [A second version of a part could go unnoted](2206-a-second-version-could-go-unnoted.md)
-- 2207 [Status read only the first uses of a model](2207-status-read-only-the-first-uses-of-a-model.md)
-- 2208 [Three tests of uploads had been weakened](2208-three-tests-of-uploads-had-been-weakened.md)
-- 2209 [Deleting load cases erased their patch](2209-deleting-load-cases-erased-their-patch.md)
-- 2356 [x replaced a raw matrix that had a header](2356-x-replaced-a-raw-matrix-that-had-a-header.md)
-- 2357 [A first parameter of asterisks was taken for a heading](2357-a-first-parameter-of-asterisks-was-taken-for-a-heading.md)
-- 2358 [Python failed on an HDF5 name that is not UTF-8](2358-python-failed-on-an-hdf5-name-that-is-not-utf-8.md)
-- 2150 [Two disks at once lost flushed pieces](2150-two-disks-at-once-lost-flushed-pieces.md)
-- 2151 [The room that repair took never came back](2151-the-room-that-repair-took-never-came-back.md)
-- 2152 [Half of the workers never asked for lost parts](2152-half-of-the-workers-never-asked-for-lost-parts.md)
-- 2153 [Narrower tiles were tried where nothing had grown](2153-narrower-tiles-were-tried-where-nothing-had-grown.md)
-- 2154 [A later pin took the room for snapshots](2154-a-later-pin-took-the-room-for-snapshots.md)
-- 2155 [A bare majority stored nothing](2155-a-bare-majority-stored-nothing.md)
-- 2156 [Two uploads were granted the same room](2156-two-uploads-were-granted-the-same-room.md)
-- 2157 [Sixteen blocked jobs hid the rest of the queue](2157-sixteen-blocked-jobs-hid-the-rest-of-the-queue.md)
-- 2158 [The scrub began again at every start](2158-the-scrub-began-again-at-every-start.md)
-- 2159 [A patch stayed evicted after it was sent again](2159-a-patch-stayed-evicted-after-it-was-sent-again.md)
-- 2160 [A removal took effect unchecked while half were down](2160-a-removal-took-effect-unchecked-while-half-were-down.md)
-- 2161 [What small and mixed clusters still cannot keep](2161-what-small-and-mixed-clusters-still-cannot-keep.md)
-- 2250 [A fault cost a whole refinement, or a whole ordering](2250-a-fault-cost-a-whole-refinement.md)
-- 2251 [Early work outran its saves, and merging had none](2251-early-work-outran-its-saves.md)
-- 2252 [A deadly job stopped half of a small cluster](2252-a-deadly-job-stopped-half-of-a-small-cluster.md)
-- 2253 [The verdict's wide passes were not counted, and the rounds' bound was not tested](2253-two-uses-of-memory-had-no-check.md)
-- 2254 [An x without room held its matrix, and compressing counted as a stall](2254-an-x-without-room-held-its-matrix.md)
-- 2255 [A session kept a view of its plan](2255-a-session-kept-a-view-of-its-plan.md)
-- 2256 [Three tests of jobs had been weakened](2256-three-tests-of-jobs-had-been-weakened.md)
-- 2210 [Ending a group took a job of another](2210-ending-a-group-took-a-job-of-another.md)
-- 2359 [One wrong clock among a bare majority ended new pins and tokens](2359-one-wrong-clock-among-a-bare-majority-ended-new-pins-and-tokens.md)
-- 2257 [A power cut cost more than the budget, and repeated faults still held a job up](2257-a-power-cut-cost-more-than-the-budget.md)
 - 2100 [A forced recovery revived access](2100-a-forced-recovery-revived-access.md)
 - 2101 [A starting worker went by its old tokens](2101-a-starting-worker-went-by-its-old-tokens.md)
 - 2102 [Old disks joined with void records](2102-old-disks-joined-with-void-records.md)
@@ -445,7 +404,38 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2112 [Giving up workers skipped the guard on sites](2112-giving-up-workers-skipped-the-guard-on-sites.md)
 - 2113 [The soak excused any checkpoint after a rollback](2113-the-soak-excused-any-checkpoint-after-a-rollback.md)
 - 2114 [Live workers were given up](2114-live-workers-were-given-up.md)
+- 2150 [Two disks at once lost flushed pieces](2150-two-disks-at-once-lost-flushed-pieces.md)
+- 2151 [The room that repair took never came back](2151-the-room-that-repair-took-never-came-back.md)
+- 2152 [Half of the workers never asked for lost parts](2152-half-of-the-workers-never-asked-for-lost-parts.md)
+- 2153 [Narrower tiles were tried where nothing had grown](2153-narrower-tiles-were-tried-where-nothing-had-grown.md)
+- 2154 [A later pin took the room for snapshots](2154-a-later-pin-took-the-room-for-snapshots.md)
+- 2155 [A bare majority stored nothing](2155-a-bare-majority-stored-nothing.md)
+- 2156 [Two uploads were granted the same room](2156-two-uploads-were-granted-the-same-room.md)
+- 2157 [Sixteen blocked jobs hid the rest of the queue](2157-sixteen-blocked-jobs-hid-the-rest-of-the-queue.md)
+- 2158 [The scrub began again at every start](2158-the-scrub-began-again-at-every-start.md)
+- 2159 [A patch stayed evicted after it was sent again](2159-a-patch-stayed-evicted-after-it-was-sent-again.md)
+- 2160 [A removal took effect unchecked while half were down](2160-a-removal-took-effect-unchecked-while-half-were-down.md)
+- 2161 [What small and mixed clusters still cannot keep](2161-what-small-and-mixed-clusters-still-cannot-keep.md)
+- 2200 [A hanging model kept others waiting for memory](2200-a-hanging-model-kept-others-waiting-for-memory.md)
+- 2201 [A model that outgrew its worker was tried for ever](2201-a-model-that-outgrew-its-worker-was-tried-for-ever.md)
+- 2202 [The processes of trials were not counted](2202-the-processes-of-trials-were-not-counted.md)
+- 2203 [A deletion during an opening crashed the worker](2203-a-deletion-during-an-opening-crashed-the-worker.md)
+- 2204 [Requests that name only an id met a later job](2204-requests-that-name-only-an-id-met-a-later-job.md)
+- 2205 [A plain upload inherited shares by name and shape](2205-a-plain-upload-inherited-shares-by-name-and-shape.md)
+- 2206 [A second version of a part could go unnoted](2206-a-second-version-could-go-unnoted.md)
+- 2207 [Status read only the first uses of a model](2207-status-read-only-the-first-uses-of-a-model.md)
+- 2208 [Three tests of uploads had been weakened](2208-three-tests-of-uploads-had-been-weakened.md)
+- 2209 [Deleting load cases erased their patch](2209-deleting-load-cases-erased-their-patch.md)
+- 2210 [Ending a group took a job of another](2210-ending-a-group-took-a-job-of-another.md)
 - 2211 [Two refusals of a patch passed for bad input](2211-two-refusals-of-a-patch-passed-for-bad-input.md)
+- 2250 [A fault cost a whole refinement, or a whole ordering](2250-a-fault-cost-a-whole-refinement.md)
+- 2251 [Early work outran its saves, and merging had none](2251-early-work-outran-its-saves.md)
+- 2252 [A deadly job stopped half of a small cluster](2252-a-deadly-job-stopped-half-of-a-small-cluster.md)
+- 2253 [The verdict's wide passes were not counted, and the rounds' bound was not tested](2253-two-uses-of-memory-had-no-check.md)
+- 2254 [An x without room held its matrix, and compressing counted as a stall](2254-an-x-without-room-held-its-matrix.md)
+- 2255 [A session kept a view of its plan](2255-a-session-kept-a-view-of-its-plan.md)
+- 2256 [Three tests of jobs had been weakened](2256-three-tests-of-jobs-had-been-weakened.md)
+- 2257 [A power cut cost more than the budget, and repeated faults still held a job up](2257-a-power-cut-cost-more-than-the-budget.md)
 - 2300 [The stand-ins' pivots gave an arbitrary sign of the determinant](2300-the-sign-of-the-determinant.md)
 - 2301 [Noise in place of zeros was scaled up as a unit](2301-noise-in-place-of-zeros.md)
 - 2302 [Loads that were rounded and then saved as float64 counted as exact](2302-rounded-loads-in-float64.md)
@@ -460,4 +450,14 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2311 [Leaving a named model's factors deleted its x](2311-leaving-a-named-models-factors-deleted-x.md)
 - 2312 [Another library's LAPACK passed for the program's](2312-another-librarys-lapack.md)
 - 2313 [A load case's cache passed for a longer pin](2313-a-cache-passed-for-a-longer-pin.md)
+- 2350 [A frozen coordinator ran on for a moment](2350-a-frozen-coordinator-ran-on-for-a-moment.md)
+- 2351 [Ordinary files were refused](2351-ordinary-files-were-refused.md)
+- 2352 [An upgraded cluster kept the earlier defaults](2352-an-upgraded-cluster-kept-the-earlier-defaults.md)
+- 2353 [result replaced the job's own b](2353-result-replaced-the-jobs-own-b.md)
+- 2354 [A load case took a vector in place of n load cases](2354-a-load-case-took-a-vector-in-place-of-n-load-cases.md)
+- 2355 [Raw files and pipes ignored options](2355-raw-files-and-pipes-ignored-options.md)
+- 2356 [x replaced a raw matrix that had a header](2356-x-replaced-a-raw-matrix-that-had-a-header.md)
+- 2357 [A first parameter of asterisks was taken for a heading](2357-a-first-parameter-of-asterisks-was-taken-for-a-heading.md)
+- 2358 [Python failed on an HDF5 name that is not UTF-8](2358-python-failed-on-an-hdf5-name-that-is-not-utf-8.md)
+- 2359 [One wrong clock among a bare majority ended new pins and tokens](2359-one-wrong-clock-among-a-bare-majority-ended-new-pins-and-tokens.md)
 - 2400 [Tests that could fail though the service was right](2400-tests-that-raced-the-service.md)
