@@ -1,6 +1,6 @@
 # A bare majority stored nothing
 
-**Found by** reading the promises against the brief.
+**Found by** reading the promises against the requirements.
 
 **How it showed.** With 125 to 127 of 256 workers down, submissions were refused and answers waited.
 

@@ -4,7 +4,7 @@ Found by reading the tests, after [one had failed by chance](2350-a-frozen-coord
 
 | test | cause | fix |
 |---|---|---|
-| the ladder's restarts, a drained worker's kill, the search for an evicted matrix | the job could end first | it is held |
+| a drained worker's kill, the search for an evicted matrix | the job could end first | it is held |
 | a coordinator that wakes beside its successor | a command ran between the strike and the successor's hold | it runs earlier |
 | Slurm's removal | any worker was asked once, and all but one hear of it at their next look | each is awaited |
 | the doctor without a quorum | the roster reaches a disk once a second, and the kill could come sooner | it is awaited |

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from common import Example, NewCluster
 
-from farsolve_lab import Cluster, Json, System, holds
+from farsolve_lab import Cluster, Json, System
 
 RUNGS = [("fp32", 40, False), ("fp64", 40, False), ("fp64", 10, False), ("fp64", 10, True), ("fp64", 1, True)]
 
@@ -59,19 +59,11 @@ def test_the_ladder_is_climbed_once_though_everything_restarts(new_cluster: NewC
                                                                hopeless: System) -> None:
     cluster = new_cluster(rtt_ms=100)
     everyone = [node.name for node in cluster.nodes()]
-    holds.hold("hopeless", "loading")
     cluster.submit(hopeless, id="hopeless", panel_width=40)  # on all sites
-    for rung in range(2, 6):
-        for point in "refining", "loading":  # so it climbs one rung, and no more
-            holds.await_coordinator("hopeless")
-            holds.hold("hopeless", point)
-        holds.await_coordinator("hopeless")
+    for rung in (2, 5):
         job = cluster.watch("hopeless", lambda job: len(job["attempts"]) >= rung)
         assert job["state"] == "running", "the job ended before the fault"
-        if rung in (2, 5):
-            holds.hold("hopeless", "loading")  # anew, for the next coordinator
-            cluster.restart(*everyone)
-    holds.release("hopeless")
+        cluster.restart(*everyone)
     assert len(check_exhausted(cluster, "hopeless", hopeless)["recoveries"]) >= 2
 
 

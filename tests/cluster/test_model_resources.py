@@ -157,6 +157,6 @@ def test_a_large_model_that_hangs_leaves_its_memory_to_others(new_cluster: NewCl
     hanging = solve(ann, scratch, "hanging", "200 open-spin", 30)
     try:
         wait_until(lambda: all(programs(cluster)), "a trial on each worker", 300)
-        assert solve(bob, scratch, "sound", "200 real 1", 15, timeout=90).wait().code == 0
+        assert solve(bob, scratch, "sound", "200 real 1", 15, timeout=20).wait().code == 0
     finally:
         hanging.kill()

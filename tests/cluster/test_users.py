@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from common import NOT_ALLOWED, UNAVAILABLE, Example, NewCluster, read_live_files, wait_until_it_serves
+from common import NOT_ALLOWED, UNAVAILABLE, Example, NewCluster, read_live_files
 
 from farsolve_lab import Cluster, Json, System, wait_until
 
@@ -150,7 +150,7 @@ def test_no_file_of_a_node_revives_a_token_or_makes_it_the_first_admins(new_clus
         file = Path(cluster.node(worker).config)
         file.write_text(file.read_text().replace(first, hashlib.sha256(tokens[name].encode()).hexdigest()))
         cluster.restart(worker)
-        wait_until_it_serves(cluster, worker)
+        cluster.ask("list", via=worker)
 
     def holder(name: str) -> object:
         return cluster.request("GET", "/v1/me", token=tokens[name], via=named_by[name]).json.get("name")

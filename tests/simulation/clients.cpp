@@ -438,8 +438,10 @@ void Clients::check_ending(const pb::Job& job) {
   expect(std::exchange(known.ending, job.state()).value_or(job.state()) == job.state(), "{} ended twice", id);
   expect(job.state() != pb::CANCELLED || known.may_be_cancelled, "nobody cancelled {}", id);
   const bool may_be_too_rough = job.options().method() == pb::LOW_RANK && !system.is_well_behaved(false);
-  expect(job.state() != pb::FAILED || system.may_be_refused() || may_be_too_rough, "{} failed: {}", id,
-         job.reason());
+  const bool is_held_by_noise =
+      system.family.name == "unsupported-noisy" && job.reason().starts_with("x is not determined");
+  expect(job.state() != pb::FAILED || system.may_be_refused() || is_held_by_noise || may_be_too_rough,
+         "{} failed: {}", id, job.reason());
   check_attempts(job, system);
   if (!job.recoveries().empty()) {
     expect(scenario_.fault_level == FaultLevel::storm, "{} recovered from no fault: {}", id,

@@ -226,9 +226,7 @@ System::Errors System::errors_of(const Buffer& x) const {
 
 bool System::may_be_refused() const {
   constexpr double kNearlySingular = 1e14;
-  // Only noise holds the second, so the verdict may refuse it whatever its condition.
-  return family.nature == examples::Nature::singular || family.name == "unsupported-noisy" ||
-         condition > kNearlySingular;
+  return family.nature == examples::Nature::singular || condition > kNearlySingular;
 }
 
 bool System::is_well_behaved(bool in_fp64) const {

@@ -62,6 +62,7 @@ void Faults::give_up_the_gone_if_awaited() {
       node::Worker* worker = cluster_.process(*machine);
       if (worker && !worker->members().history().disk_has_past()) orders.without.insert(machine->name());
     }
+    if (2 * orders.without.size() < cluster_.workers().size()) orders = {fault_budget_.gone()};
     const auto recover = [orders](node::Worker& worker) { return worker.records().recover(orders); };
     if (cluster_.ask(*rng_.pick(cluster_.workers()), recover)) return note("gone_were_given_up", "");
   }
