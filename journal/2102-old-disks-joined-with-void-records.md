@@ -8,7 +8,7 @@
 
 **Fix.** A root lists the unread disks and the absent workers, and later roots keep both (`doubt.cpp`). Empty disks count with the absent. A new worker's empty disk is intact only with that generation's promise.
 
-**Left.** Removed workers that start alone still found, since they cannot know. Members that return during a further founding are let in, with void records.
+**Left.** Removed workers that start alone still found, since they cannot know. For members that return during a further founding, see [2131](2131-members-that-returned-during-a-founding-lost-their-jobs.md).
 
 **Tests.** `LostKnowledge.ADiskThatWasGivenUp*`, `MembersKeepTheirJobs*`, `Founding.CountsEmptyDisks*`, `TakesNoWipedDisk*`.
 

@@ -427,6 +427,9 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2208 [Three tests of uploads had been weakened](2208-three-tests-of-uploads-had-been-weakened.md)
 - 2209 [Deleting load cases erased their patch](2209-deleting-load-cases-erased-their-patch.md)
 - 2210 [Ending a group took a job of another](2210-ending-a-group-took-a-job-of-another.md)
+- 2130 [Suspended shares passed to other numbers and other users](2130-suspended-shares-passed-to-others.md)
+- 2131 [Members that returned during a founding lost their jobs](2131-members-that-returned-during-a-founding-lost-their-jobs.md)
+- 2132 [A guess of the time ended tokens, and lengthened new ones](2132-a-guess-of-the-time-ended-tokens.md)
 - 2211 [Two refusals of a patch passed for bad input](2211-two-refusals-of-a-patch-passed-for-bad-input.md)
 - 2250 [A fault cost a whole refinement, or a whole ordering](2250-a-fault-cost-a-whole-refinement.md)
 - 2251 [Early work outran its saves, and merging had none](2251-early-work-outran-its-saves.md)

@@ -44,14 +44,17 @@ void note_absences(pb::Root& root, const pb::Root& earlier, const FoundingPlan& 
   }
 }
 
+bool has_gone_on_without(const pb::Root& root, const std::string& worker, Ballot from) {
+  return !has_item(root, item_of_worker(worker)) || has_item(root, item_of_absence(worker, from));
+}
+
 // Workers that were removed while they were down cannot know it.
 bool was_founded_by_the_removed(const pb::Root& root, const std::string& worker, const pb::Standing& disk) {
   const Roster roster = roster_in(disk.roster());
   Names absent;
   bool has_removed_founder = false;
   for (const auto& [name, record] : roster) {
-    if (!has_item(root, item_of_worker(name)) ||
-        has_item(root, item_of_absence(name, last_of(disk.root().line()))))
+    if (has_gone_on_without(root, name, last_of(disk.root().line())))
       absent.insert(name);
     else
       has_removed_founder |= record.removed();
@@ -79,6 +82,11 @@ void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, c
     pb::UnreadDisk& disk = *root.add_unread_disks();
     disk.set_worker(name), disk.set_before(before);
   }
+}
+
+bool has_missed_a_founding(const pb::Root& root, const std::string& worker, const pb::Standing& disk) {
+  const Ballot own = last_of(disk.root().line());
+  return disk.has_root() && own < last_of(root.line()) && has_gone_on_without(root, worker, own);
 }
 
 bool is_unread_by(const pb::Root& root, const std::string& worker, const pb::Standing& disk) {

@@ -19,5 +19,7 @@ void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, c
 
 // Whether that worker's disk may have confirmed records that the root knows nothing of.
 bool is_unread_by(const pb::Root& root, const std::string& worker, const pb::Standing& disk);
+// If so, is_unread_by() needs the disk's roster.
+bool has_missed_a_founding(const pb::Root& root, const std::string& worker, const pb::Standing& disk);
 
 }  // namespace farsolve::control

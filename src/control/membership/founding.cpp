@@ -19,6 +19,7 @@ constexpr Seconds kTimeToAnswer{1}, kTimeToSave{10};
 constexpr Seconds kPatienceWithHints{2}, kPatienceWithoutHints{30};
 constexpr Seconds kPulse{1}, kPatienceWithRival{4}, kFirstRest{0.25}, kLongestRest{16};
 constexpr int kItemsPerKey = 64 * 1024;
+constexpr Index kStandingsAtOnce = 16;
 
 Error under_way() { return error(Code::unavailable, "the jobs are being restored; try again"); }
 
@@ -249,6 +250,18 @@ Survey Founder::survey(const Outcome& seen, const Orders& orders) {
   }
   if (const std::string knows_most = best_informed(survey, orders.imports); !knows_most.empty())
     survey.latest = whole_standing_of(knows_most);
+  std::vector<std::string> behind;
+  for (const auto& [name, answer] : survey.answers) {
+    if (!orders.imports.contains(name) &&
+        has_missed_a_founding(survey.latest.root(), name, answer.standing()))
+      behind.push_back(name);
+  }
+  const auto add_roster = [&](Index i) {
+    const pb::Standing whole = whole_standing_of(behind[i]);
+    *survey.answers.at(behind[i]).mutable_standing()->mutable_roster()->mutable_workers() =
+        whole.roster().workers();
+  };
+  if (!behind.empty()) for_each_index(std::ssize(behind), kStandingsAtOnce, add_roster).value();
   survey.hints_are_current = judge_hints(survey);
   return survey;
 }

@@ -2,6 +2,7 @@
 
 #include "control/accounts/account_edits.hpp"
 #include "control/jobs/quota.hpp"
+#include "control/jobs/readers.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/token.hpp"
 #include "node/api/api.hpp"
@@ -88,7 +89,7 @@ void apply_user_document(const Json& document, const std::string& name, pb::Acco
 // Before data format 3 a removed user's name was not recorded, so only the jobs can tell of it.
 void check_no_job_knows(Worker& worker, const std::string& name) {
   const auto knows_it = [&](const pb::Job& job) {
-    return owner_of(job.id()) == name || std::ranges::count(job.shared_with(), name) > 0;
+    return owner_of(job.id()) == name || control::has_reader(job, name);
   };
   if (!worker.table().list_after("", 1, knows_it)->empty()) throw Failure(control::name_is_spent(name));
 }

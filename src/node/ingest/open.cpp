@@ -346,11 +346,12 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
 
 void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& label, const Sender& sender) {
   const bool is_only_admitted = job.uploads().empty() && job.subject().starts_with(kOnlyAdmitted);
+  const auto is_shared = [&] { return !control::readers_on_record(job, job).empty(); };  // even if suspended
   if (sender.admit_only) {
     if (!job.uploads().empty()) return;
     job.set_label(label), job.set_group(sender.group);
     // Hundreds may be admitted together, and need not each write the job.
-    if (!is_only_admitted || !job.shared_with().empty())
+    if (!is_only_admitted || is_shared())
       control::turn_to(job, fmt::format("{}{:x}", kOnlyAdmitted, this_runtime().random()));
     return;
   }
@@ -368,7 +369,7 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& la
     for (const Index home : deal_homes(members_.workers(), parts)) upload.add_homes(std::uint32_t(home));
   });
   // Nothing tells this sender from the one whose numbers were shared.
-  if (sender.is_anonymous && !job.shared_with().empty()) {
+  if (sender.is_anonymous && is_shared()) {
     change_upload(job, job.uploads().rbegin()->number(),
                   [](pb::Upload& upload) { upload.set_opening(this_runtime().random() | 1); });
   }

@@ -278,7 +278,8 @@ Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bo
     return {};
   };
   const auto is_decided = [&](const pb::Job& job) {
-    return job.state() == pb::DELETED || (std::ranges::count(job.shared_with(), reader) > 0) == shared;
+    if (job.state() == pb::DELETED) return true;
+    return shared ? std::ranges::count(job.shared_with(), reader) > 0 : !control::has_reader(job, reader);
   };
   return capture([&] {
     const pb::Job job =

@@ -13,8 +13,9 @@ void end_shares_of_upload(control::JobTable& table, Records& records, const std:
     return {};
   };
   if (!table.update(id, end_all)) return;
-  std::ignore = records.secure_shares(id, std::not_fn(control::has_any_reader),
-                                      seen->shared_with().empty() ? "" : seen->shared_with(0));
+  const control::Users readers = control::readers_on_record(seen.value(), seen.value());
+  std::ignore =
+      records.secure_shares(id, std::not_fn(control::has_any_reader), readers.empty() ? "" : readers[0]);
 }
 
 }  // namespace farsolve::node
