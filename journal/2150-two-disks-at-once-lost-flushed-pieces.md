@@ -27,4 +27,4 @@ The changed timing also showed that a piece which was damaged before it was stag
 
 **Cost.** For senders of columns or tiles that do not stay, on five workers or more: 1.6 to 2.1 times the matrix more is sent and written, and a request takes one more round trip, to all workers. Requests of under 3 kB for each worker take more room than that, unless they arrive together. Whole rows pay nothing.
 
-**Left.** The figures of protection leave stripes out. An independent check wiped three disks, got the all-clear a second later, wiped three more, and lost pieces. With 35 s between them it lost none.
+**Left.** The figures of protection leave stripes out. An independent check wiped three disks, got the all-clear a second later, wiped three more, and lost pieces. With 35 s between them it lost none. That is fixed in [2170](2170-the-all-clear-left-out-weak-stripes.md).

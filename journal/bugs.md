@@ -416,6 +416,7 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2159 [A patch stayed evicted after it was sent again](2159-a-patch-stayed-evicted-after-it-was-sent-again.md)
 - 2160 [A removal took effect unchecked while half were down](2160-a-removal-took-effect-unchecked-while-half-were-down.md)
 - 2161 [What small and mixed clusters still cannot keep](2161-what-small-and-mixed-clusters-still-cannot-keep.md)
+- 2170 [The all-clear left out weak stripes](2170-the-all-clear-left-out-weak-stripes.md)
 - 2200 [A hanging model kept others waiting for memory](2200-a-hanging-model-kept-others-waiting-for-memory.md)
 - 2201 [A model that outgrew its worker was tried for ever](2201-a-model-that-outgrew-its-worker-was-tried-for-ever.md)
 - 2202 [The processes of trials were not counted](2202-the-processes-of-trials-were-not-counted.md)

@@ -4,6 +4,7 @@
 
 #include "store/remote/bucket_shards.hpp"
 #include "store/repair/scrub.hpp"
+#include "store/repair/stripe_census.hpp"
 #include "store/store_parts.hpp"
 
 namespace farsolve::store {
@@ -14,7 +15,7 @@ constexpr Seconds kVerifyEvery{15};
 constexpr double kBucketsPerVerify = 10'000;
 constexpr Seconds kUntilScanned{15};  // after a write
 constexpr Index kMostUnscanned = 32;  // with more, a drain is taken to be unfinished
-constexpr Index kCachesAtOnce = 32;
+constexpr Index kCachesAtOnce = 32, kUploadsAtOnce = 8;
 
 }  // namespace
 
@@ -75,7 +76,22 @@ void Store::wait_for_loss() {
 }
 
 Protection Store::protection(const std::vector<pb::StoreRequired>& required, RollCall roll_call) {
-  return ask_repair_scanners(parts_->peers, required, roll_call);
+  std::vector<pb::StoreRequired> blocks;
+  std::vector<std::string> uploads;
+  for (const pb::StoreRequired& one : required) {
+    if (one.bucket().starts_with(kStripesOf)) {
+      uploads.push_back(one.bucket().substr(kStripesOf.size()));
+    } else {
+      blocks.push_back(one);
+    }
+  }
+  Protection protection = ask_repair_scanners(parts_->peers, blocks, roll_call);
+  const auto cluster_map = parts_->peers.cluster_map();
+  for_each_index(std::ssize(uploads), kUploadsAtOnce, [&](Index i) {
+    if (protection.complete) count_weak_stripes(protection, parts_->rpc, *cluster_map, uploads[i]);
+  }).value();
+  if (!uploads.empty() && !protection.complete) protection.tolerance = 0;
+  return protection;
 }
 
 std::vector<std::string> Store::drained_workers(std::string* obstacle) {

@@ -6,6 +6,7 @@
 #include "node/jobs/records.hpp"
 #include "node/jobs/shape.hpp"
 #include "node/jobs/tombstones.hpp"
+#include "store/repair/stripe_census.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -36,6 +37,18 @@ std::vector<pb::StoreRequired> matrix_of(const pb::Job& job) {
   for (const pb::MatrixPatch& patch : matrix.patched().patches()) {
     if (const auto cut = capture([&] { return parts_of(patch, matrix.dtype()); }))
       required.push_back(blocks_of(patch_bucket(matrix, patch.number()), 0, cut->count() + 1));
+  }
+  return required;
+}
+
+std::vector<pb::StoreRequired> stripes_of(const pb::Job& job) {
+  std::vector<pb::StoreRequired> required;
+  for (const pb::Upload& upload : job.uploads()) {
+    if (!job.sent_in_pieces() || upload.rereadable()) continue;
+    const MatrixParts parts{upload.n(), upload.dtype()};
+    if (!check_shape({parts.n, 1, parts.dtype})) continue;
+    required.emplace_back().set_bucket(std::string(store::kStripesOf) +
+                                       store::upload_name(job.id(), parts, upload.number()));
   }
   return required;
 }
@@ -100,7 +113,9 @@ void RequiredData::read_changes(Reading reading) {
   Index created = 0;
   const auto take = [&](const control::JobChanges& page) {
     for (const pb::Job& job : page.jobs) {
-      if ((by_job_[job.id()] = required_by(job)).empty()) by_job_.erase(job.id());
+      std::vector<pb::StoreRequired>& required = by_job_[job.id()] = required_by(job);
+      if (job.state() == pb::UPLOADING) std::ranges::move(stripes_of(job), std::back_inserter(required));
+      if (required.empty()) by_job_.erase(job.id());
       pins_.erase(job.id());
       if (control::pins_matrix(job) && control::is_acknowledged(job) && control::has_ended(job.state()) &&
           !job.pin().unchecked() && check_shape(shape_of(job)))

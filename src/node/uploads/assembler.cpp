@@ -98,6 +98,17 @@ bool senders_stay(const UploadKey& upload, control::JobTable& table) {
          });
 }
 
+// Throws Failure unless the stripes that this worker may have a share in are safe without those who drain.
+void check_stripes_can_spare(Rpc& rpc, const Directory& directory, StripeFragments& fragments) {
+  std::vector<std::string> uploads;
+  for (const auto& [upload, stripes] : fragments.all()) uploads.push_back(upload);
+  const store::ClusterMap cluster_map(directory.workers());
+  store::Protection protection{.complete = true};
+  for (const std::string& upload : uploads) store::count_weak_stripes(protection, rpc, cluster_map, upload);
+  if (!protection.complete || protection.under_protected > 0)
+    throw Failure(error(Code::unavailable, "their parity has not been made anew on the others yet"));
+}
+
 }  // namespace
 
 Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory,
@@ -115,7 +126,13 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
       parity_(std::make_unique<PieceParity>(runtime, rpc, disk, directory, staged_)),
       memory_(kAssemblyMemory),
       fetch_memory_(kAssemblyMemory),
-      keeper_(runtime, rpc, directory, staged_, std::bind_front(&Assembler::needed_uploads, this)),
+      keeper_(runtime, rpc, directory, staged_,
+              [this](bool with_backups) {
+                std::vector<UploadKey> uploads = needed_uploads(with_backups);
+                const bool leaves_for_good = !with_backups && directory_.self().draining;
+                if (leaves_for_good) check_stripes_can_spare(rpc_, directory_, parity_->fragments());
+                return uploads;
+              }),
       scope_(runtime),
       mender_(std::make_unique<StripeMender>(runtime, rpc, directory, parity_->fragments(),
                                              [this](const UploadKey& upload, const auto& records) {

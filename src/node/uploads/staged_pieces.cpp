@@ -8,6 +8,7 @@
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "node/jobs/admission.hpp"
+#include "store/repair/stripe_census.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -29,10 +30,7 @@ std::string_view take_last_field(std::string_view& name) {
 
 }  // namespace
 
-std::string UploadKey::name() const {
-  const std::string suffix = number == 0 ? "" : fmt::format("-{:x}", number);
-  return fmt::format("{}{}.{}.{}", to_hex(job_id), suffix, parts.n, name_of(parts.dtype));
-}
+std::string UploadKey::name() const { return store::upload_name(job_id, parts, number); }
 
 UploadKey UploadKey::parse(std::string_view name) {
   Shape shape;

@@ -99,8 +99,7 @@ Index StripeMender::mend(const pb::ListStripes& which, Goal goal, Instant deadli
   std::vector<std::pair<std::uint64_t, Found>> wanting;
   for (auto& [stripe, found] : survey(which, cluster_map)) {
     const bool is_readable = found.needed > 0 && std::ssize(found.holders) >= found.needed;
-    const bool is_weak =
-        goal == Goal::protect && found.staying < found.needed + cluster_map.wanted_tolerance();
+    const bool is_weak = goal == Goal::protect && found.is_weak(cluster_map);
     if (is_readable && !found.is_underway && (!found.is_whole || is_weak))
       wanting.emplace_back(stripe, std::move(found));
   }
@@ -117,14 +116,7 @@ std::map<std::uint64_t, StripeMender::Found> StripeMender::survey(const pb::List
   for_each_index(std::ssize(live), std::max<Index>(1, std::ssize(live)), [&](Index i) {
     const pb::Stripes reply =
         call_while_live<pb::Stripes>(rpc_, directory_, live[i].name, which, kCallTimeout)->message;
-    for (const auto& [stripe, needed] : reply.fragments()) {
-      Found& found = stripes[stripe];
-      found.holders.push_back(live[i].name);
-      found.staying += !live[i].draining;
-      found.needed = needed;
-    }
-    for (const std::uint64_t stripe : reply.whole()) stripes[stripe].is_whole = true;
-    for (const std::uint64_t stripe : reply.underway()) stripes[stripe].is_underway = true;
+    store::add_to(stripes, live[i], reply);
   }).value();
   return stripes;
 }

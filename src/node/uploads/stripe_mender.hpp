@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/uploads/piece_parity.hpp"
+#include "store/repair/stripe_census.hpp"
 
 namespace farsolve::node {
 
@@ -18,12 +19,7 @@ class StripeMender {
                HandOver hand_over);
 
  private:
-  struct Found {
-    std::vector<std::string> holders;  // of fragments
-    Index staying = 0;                 // of those, the ones that do not drain
-    int needed = 0;
-    bool is_whole = false, is_underway = false;
-  };
+  using Found = store::StripeHealth;
   enum class Goal { restore, protect };
 
   void watch_workers();

@@ -1,7 +1,6 @@
 // `drain`, `may-stop` and `remove` say yes only once all that the worker holds is known to be elsewhere.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "farsolve/stripes.pb.h"
 #include "tests/unit/node/api/operated_cluster.hpp"
@@ -89,6 +88,27 @@ class LeavingWithFlushedColumns : public Leaving {
     cluster.at("a1", put).value();
   }
 
+  void keep_stripes_from_being_made() {
+    cluster.world.links().set_filter([this](const Address&, const Address&, Packet& packet) {
+      const std::uint64_t kind = message_kind<pb::StripeFragment>();
+      return may_mend ||
+             packet.header.find(reinterpret_cast<const char*>(&kind), 0, sizeof kind) == std::string::npos;
+    });
+  }
+
+  bool gets_the_all_clear() {
+    for (int look = 0; look < 240; ++look, sleep_for(Seconds(1))) {
+      const Json figures = send("GET", "/v1/cluster", "b1")["protection"];
+      if (figures["complete"] == true && figures["tolerance"] >= 3) return true;
+    }
+    return false;
+  }
+
+  void replace_disks(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+  }
+
   void expect_the_other_half_to_suffice() {
     put_half(kHalf);
     Submission unnamed = system.submission;
@@ -99,6 +119,7 @@ class LeavingWithFlushedColumns : public Leaving {
   }
 
   const System system = System("job", kOrder, 1).in_run("run");
+  bool may_mend = false;
 };
 
 TEST_F(LeavingWithFlushedColumns, ByDrainsAtOnceLosesNone) {
@@ -138,20 +159,32 @@ TEST_F(LeavingWithFlushedColumns, ByAMinorityOfDisksAtOnceLosesNone) {
   });
 }
 
-// A known issue: the figures leave stripes out. Here none can be mended.
-TEST_F(LeavingWithFlushedColumns, IsExpectedToFailToHoldBackTheAllClear) {
+TEST_F(LeavingWithFlushedColumns, HoldsBackTheAllClearUntilTheParityIsMended) {
   run([&] {
     put_half(0);
-    cluster.world.links().set_filter([](const Address&, const Address&, Packet& packet) {
-      const std::uint64_t kind = message_kind<pb::StripeFragment>();
-      return packet.header.find(reinterpret_cast<const char*>(&kind), 0, sizeof kind) == std::string::npos;
-    });
+    keep_stripes_from_being_made();
     for (const char* name : {"b1", "c1", "d1"}) replace_disk(name);
-    const bool all_clear = world::eventually([&] {
-      const Json figures = send("GET", "/v1/cluster")["protection"];
-      return figures["complete"] == true && figures["tolerance"] >= 3;
-    });
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(all_clear), "all_clear");
+    EXPECT_FALSE(gets_the_all_clear());
+    EXPECT_THAT(send("GET", "/v1/may-stop?nodes=a2,b2,c2").value("reason", ""), HasSubstr("can spare only"));
+    may_mend = true;
+    ASSERT_TRUE(gets_the_all_clear());
+    replace_disks({"a2", "b2", "c2"});
+    wait_until_may_stop("b1,c1,d1");
+    replace_disks({"b1", "c1", "d1"});
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, HoldsBackADrainUntilTheParityIsMended) {
+  run([&] {
+    put_half(0);
+    keep_stripes_from_being_made();
+    send("POST", "/v1/workers/b1/drain");
+    EXPECT_FALSE(comes_to_be("b1", "drained"));
+    EXPECT_THAT(node_named("b1").value("drain_waits_for", ""), HasSubstr("parity"));
+    may_mend = true;
+    retire({"b1"});
+    expect_the_other_half_to_suffice();
   });
 }
 

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "core/api/parts.hpp"
+#include "core/runtime/rpc.hpp"
+#include "farsolve/stripes.pb.h"
+#include "store/coding/block.hpp"
+#include "store/coding/cluster_map.hpp"
+
+// How safe the stripes of an upload's waiting pieces are: see node/uploads/piece_parity.hpp.
+namespace farsolve::store {
+
+// Before an upload's name, it makes the bucket of a StoreRequired that stands for all its stripes.
+inline constexpr std::string_view kStripesOf = "stripes/";
+
+std::string upload_name(const std::string& job_id, const MatrixParts& parts, std::uint64_t number);
+
+struct StripeHealth {
+  bool is_weak(const ClusterMap& cluster_map) const {
+    return staying < needed + cluster_map.wanted_tolerance();
+  }
+
+  std::vector<std::string> holders;  // of fragments
+  Index staying = 0;                 // of those, the ones that do not drain
+  int needed = 0;
+  bool is_whole = false, is_underway = false;
+};
+using StripeSurvey = std::map<std::uint64_t, StripeHealth>;
+
+void add_to(StripeSurvey& survey, const Member& worker, const pb::Stripes& reply);
+
+// Counts the upload's weak stripes as blocks in repair, and tells those who mend them. Waits in a fiber.
+void count_weak_stripes(Protection& protection, Rpc& rpc, const ClusterMap& cluster_map,
+                        const std::string& upload);
+
+}  // namespace farsolve::store
