@@ -10,3 +10,14 @@
 | the workers' CPU | 60, 59, 60 | 59, 60, 58 |
 
 No difference shows, and each run made three passes. Models and soft matrices, whose verdict now takes more solves, were not timed. Nor were the fixes one by one.
+
+The same again for 73027df7, without the runs to warm up:
+
+| seconds | 6eb1987f | 73027df7 |
+|---|---|---|
+| to the answer | 10.9, 9.3, 9.1 | 9.9, 9.1, 8.9 |
+| to the acknowledgement | 13.4, 10.3, 10.1 | 10.9, 10.1, 9.9 |
+| one more load case | 2.7, 2.6, 2.6 | 2.7, 2.6, 2.4 |
+| the workers' CPU | 77, 60, 61 | 64, 58, 61 |
+
+This job meets neither the parity of waiting pieces, nor saved refinements, nor the determinant's sign. Those are untimed.
