@@ -7,7 +7,6 @@
 #include "core/runtime/log.hpp"
 #include "job/coordinator/record/growth_curve.hpp"
 #include "job/coordinator/record/utilisation_meter.hpp"
-#include "job/worker/dense/factors.hpp"
 #include "scheduler/cost_model.hpp"
 
 namespace farsolve::job {
@@ -20,10 +19,6 @@ constexpr double kPlannedLoss = 0.85;
 // one has taken this part of the budget, every tile is saved, so that further faults cannot hold the job up
 // for good.
 constexpr double kLongRecovery = 0.5;
-
-// Against a power cut every tile is saved again and again, and the store is slow to free what is superseded.
-// Disks that filled up with those would refuse the snapshots that smaller faults need.
-constexpr Index kSnapshotsOfRoomForPowerCut = 4;
 
 // What a step is taken to cost however little arithmetic it has.
 Seconds step_time(Index workers, bool across_sites) {
@@ -50,10 +45,6 @@ ProgressTracker::ProgressTracker(const Services& services, JobJournal& job_journ
   holders_ = std::ssize(holders);
   for (const WorkerId holder : holders)
     across_sites_ |= worker_group.members()[holder].site != worker_group.members()[*holders.begin()].site;
-  const Bytes tiles = layout.n() * layout.n() * scalar_bytes(job_journal.attempt());
-  const bool has_room = std::ranges::min(worker_group.members(), {}, &Member::disk_free).disk_free >=
-                        kSnapshotsOfRoomForPowerCut * services.store.bytes_per_worker(tiles);
-  worst_loss_ = std::max(worker_group.worst_loss(), has_room ? holders_ : 0);
 }
 
 wire::Poll ProgressTracker::next_poll(WorkerId worker) const {
@@ -77,7 +68,7 @@ double ProgressTracker::unsaved_flops_limit() const {
   const double other_s =
       settings.failure_timeout_s + progress.unsaved_refinement_s() + progress.unsaved_replies_s();
   const double seconds = std::max(settings.max_lost_work_s - other_s, settings.max_lost_work_s / 4);
-  return kPlannedLoss * seconds * progress.flops_per_s() / double(worst_loss_);
+  return kPlannedLoss * seconds * progress.flops_per_s() / worker_group_.worst_loss();
 }
 
 void ProgressTracker::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {

@@ -44,7 +44,6 @@ class ProgressTracker {
   const Index steps_before_;
   double total_flops_ = 0;
   Index holders_ = 0;
-  Index worst_loss_ = 0;  // of workers, that the snapshots are planned for
   bool across_sites_ = false;
 
   std::vector<wire::PollReply> poll_replies_;
