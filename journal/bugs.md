@@ -465,3 +465,6 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2358 [Python failed on an HDF5 name that is not UTF-8](2358-python-failed-on-an-hdf5-name-that-is-not-utf-8.md)
 - 2359 [One wrong clock among a bare majority ended new pins and tokens](2359-one-wrong-clock-among-a-bare-majority-ended-new-pins-and-tokens.md)
 - 2400 [Tests that could fail though the service was right](2400-tests-that-raced-the-service.md)
+- 2450 [One issued run for two matrices](2450-one-issued-run-for-two-matrices.md)
+- 2451 [result replaced the scales and their b](2451-result-replaced-the-scales-and-their-b.md)
+- 2452 [Sparse loads in MAT-files of version 4 were refused](2452-sparse-loads-in-mat-files-of-version-4-were-refused.md)

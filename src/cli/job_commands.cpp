@@ -1,13 +1,11 @@
 // status, wait, result, logs, timeline, cancel and delete.
 
 #include "cli/group_commands.hpp"
+#include "cli/job_inputs.hpp"
 #include "cli/report.hpp"
 #include "cli/session.hpp"
 #include "client/formats/signatures.hpp"
 #include "client/jobs.hpp"
-#include "client/rows/complex_rows.hpp"
-#include "client/rows/rows_digest.hpp"
-#include "store/coding/block.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -24,35 +22,6 @@ void status(Invocation& invocation, const Options& options) {
   print_outcome(invocation, job, job_report(job));
 }
 
-// Nothing else tells the job's loads from an earlier x, which may be replaced.
-bool holds_b_of(const Json& job, const std::string& name) {
-  const std::unique_ptr<const client::RowSource> present =
-      client::open_array(name, client::Wanted::rhs).value();
-  const client::ComplexRows as_complex(*present);
-  const client::RowSource& loads = client::result_dtype(job) == pb::COMPLEX128 ? as_complex : *present;
-  const Index width = loads.numbers_per_row();
-  std::vector<double> start(width *
-                            std::min(loads.rows(), ceil_div(store::kBlobBlockSize, width * kNumberBytes)));
-  loads.read(0, start);
-  return job.at("rhs_start_sha256") ==
-             to_hex(sha256(client::bytes_of(start).substr(0, store::kBlobBlockSize))) &&
-         job.at("result_sha256") != client::digest_of_rows(loads);
-}
-
-void check_is_not_b(const Json& job, const std::string& file) {
-  std::vector<std::string> readings{file, file + ":order=C", file + ":order=F"};
-  for (const char* dtype : {"float64", "float32", "complex128", "complex64"}) {
-    for (const char order : {'C', 'F'}) {
-      readings.push_back(fmt::format("{}:dtype={},order={},shape={}x{}", file, dtype, order,
-                                     job.value("n", 0), job.value("rhs_count", 0)));
-    }
-  }
-  for (const std::string& reading : readings) {
-    if (const auto is_b = capture([&] { return holds_b_of(job, reading); }); is_b && is_b.value())
-      throw Failure(error(Code::invalid, "{} holds b; write x to a file of its own", file));
-  }
-}
-
 void result(Invocation& invocation, const Options& options) {
   if (options.group) return write_results_of_group(invocation, *options.group, options.output);
   client::ArrayWriter output(options.output);
@@ -65,8 +34,10 @@ void result(Invocation& invocation, const Options& options) {
     throw Failure(error(Code::unavailable, "job {0} is {1}, and has no result yet; try `farsolve wait {0}`",
                         options.id, job.at("state").get<std::string>()));
   }
-  check_is_not_b(job, output.file().name());
-  if (job.at("state") == "solved") write_result(*cluster, job, output).value();
+  if (job.at("state") == "solved") {
+    check_is_no_input_of(*cluster, job, output.file().name());
+    write_result(*cluster, job, output).value();
+  }
   report_ending(invocation, job);
 }
 

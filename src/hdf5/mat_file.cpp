@@ -2,8 +2,10 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "hdf5/archive.hpp"
@@ -147,6 +149,35 @@ std::vector<double> with_its_zeros(const matvar_t& variable, const std::string& 
   return numbers;
 }
 
+// Version 4 has a table of row, column and number, whose last line is the shape. It is read as such, since
+// matio needs an entry, and takes them to be sorted by columns. The variable gets that shape, and no data.
+std::vector<double> read_sparse_of_version_4(mat_t& file, matvar_t& variable, const std::string& name) {
+  const auto check = [&](bool holds) {
+    if (!holds) refuse("is a MAT-file in which '{}' is damaged", name);
+  };
+  const std::size_t lines = variable.dims[0], parts = variable.dims[1] - 2;
+  variable.class_type = MAT_C_DOUBLE;
+  check(lines > 0 && (parts == 1 || parts == 2) && !variable.isComplex &&
+        Mat_VarReadDataAll(&file, &variable) == 0 && variable.data);
+  const std::unique_ptr<double[], void (*)(void*)> table(
+      static_cast<double*>(std::exchange(variable.data, nullptr)), std::free);
+  const auto index_at = [&](std::size_t k, double most) {
+    check(1 <= table[k] && table[k] <= most && table[k] == std::floor(table[k]));
+    return std::size_t(table[k]);
+  };
+  const std::size_t rows = index_at(lines - 1, 0x1p31), cols = index_at(2 * lines - 1, 0x1p31);
+  if (rows * cols > kMostSparseEntries) refuse("has '{}' as a sparse matrix that is too large for b", name);
+  std::vector<double> numbers(rows * cols * parts);
+  for (std::size_t k = 0; k + 1 < lines; ++k) {
+    const std::size_t place = (index_at(lines + k, double(cols)) - 1) * rows + index_at(k, double(rows)) - 1;
+    for (std::size_t part = 0; part < parts; ++part)
+      numbers[place * parts + part] += table[(2 + part) * lines + k];
+  }
+  variable.class_type = MAT_C_SPARSE, variable.isComplex = parts == 2;
+  variable.dims[0] = rows, variable.dims[1] = cols;
+  return numbers;
+}
+
 // As numpy calls it. That of objects stands for whatever is neither numbers nor text.
 std::string_view dtype_of(const matvar_t& variable) {
   // In the order of the classes.
@@ -206,16 +237,15 @@ class MatFile final : public Archive {
     const Bytes parts = variable.isComplex ? 2 : 1;
     const bool is_widened = variable.class_type == MAT_C_DOUBLE && variable.data_type == MAT_T_SINGLE;
     const Bytes size = checked_size(index, name);
-    if ((extents_[index].is_compressed && !has_its_checksum(path_, extents_[index])) ||
-        (size > 0 && (Mat_VarReadDataAll(file_.get(), &variable) != 0 || !variable.data ||
-                      (!is_sparse && Bytes(variable.nbytes) * parts != size))))
+    std::vector<double> filled;
+    if (is_sparse && is_version_4())
+      filled = read_sparse_of_version_4(*file_, variable, name);
+    else if ((extents_[index].is_compressed && !has_its_checksum(path_, extents_[index])) ||
+             (size > 0 && (Mat_VarReadDataAll(file_.get(), &variable) != 0 || !variable.data ||
+                           (!is_sparse && Bytes(variable.nbytes) * parts != size))))
       refuse("is a MAT-file in which '{}' is damaged", name);
-    // matio takes its entries to be sorted by columns, which SciPy's need not be.
-    if (is_sparse && is_version_4() && variable.dims[1] > 1)
-      refuse("has '{0}' as a sparse matrix of version 4; save full({0}), or in a later version", name);
-
-    auto filled =
-        is_sparse && checked_size(index, name) > 0 ? with_its_zeros(variable, name) : std::vector<double>();
+    else if (is_sparse && size > 0)
+      filled = with_its_zeros(variable, name);
     if (class_of_entries(variable) == MAT_C_SINGLE) narrow_in_place(filled.data(), filled.size());
     if (is_widened && size > 0) narrow_in_place(variable);
     const Member member = describe(index);

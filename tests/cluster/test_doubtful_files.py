@@ -211,3 +211,31 @@ def test_options_are_obeyed_or_refused(cluster, loads_in):
 @pytest.mark.parametrize("form", ["csc", "coo"])
 def test_python_takes_sparse_loads(configured, form):
     assert A @ farsolve.solve(A, scipy.sparse.csc_matrix(B[:, None]).asformat(form))[:, 0] == pytest.approx(B)
+
+
+SAME_BYTES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound file has the same bytes")
+
+
+@SAME_BYTES
+def test_a_gap_in_plain_hdf5_is_refused(loads_in):
+    with h5py.File("b.h5", "w") as file:
+        file.create_dataset("f", (N,), "f8")[:3] = B[:3]
+    assert isinstance(loads_in("b.h5"), str)
+
+
+@SAME_BYTES
+def test_a_cut_among_typed_numbers_is_refused(loads_in):
+    assert isinstance(loads_in(saved("1.5\n2.25\n300\n4.5\n5\n725"[:-1])), str)
+
+
+@SAME_BYTES
+def test_the_heading_of_pandas_over_whole_parameters_is_none_of_them(cluster, loads_in):
+    Path("data").write_text("6 real")
+    assert cluster.run("sweep", model=WAYWARD, data="data", parameters=saved("0\n1\n2\n"), group=new_id(),
+                       output="out").code == BAD_INPUT
+
+
+@SAME_BYTES
+def test_square_loads_under_the_name_of_a_matrix_are_not_passed_over(loads_in):
+    np.savez("loads.npz", K=np.eye(N), frequencies=B)
+    assert isinstance(loads_in("loads.npz"), str)

@@ -111,3 +111,28 @@ def test_result_replaces_an_earlier_x_but_not_the_jobs_own_b(cluster, scratch):
         cluster.ask("result", job, output="x.npy")
         assert contents(scratch) == before
     cluster.ask("result", cluster.ask("solve", "eye.npy", "b.npy", output="x.npy")["id"], output="x.npy")
+
+
+@pytest.mark.parametrize("factor", [1, 1 + 2j])
+def test_result_replaces_neither_the_scales_nor_the_b_that_they_follow(cluster, scratch, factor):
+    np.save("A.npy", factor * A), np.save("b.npy", np.c_[B, 2 * B]), np.save("sizes.npy", 1 + B**2)
+    (1 + B**2).tofile("sizes.bin")
+    job = cluster.ask("solve", "A.npy", "b.npy", scales="sizes.npy", output="x.npy")["id"]
+    before = contents(scratch)
+    for name in ("b.npy", "sizes.npy", "sizes.bin:order=C"):
+        assert cluster.run("result", job, output=name).code == BAD_INPUT, name
+    cluster.ask("result", job, output="x.npy")
+    assert contents(scratch) == before
+
+
+def test_steps_in_time_may_take_turns_with_two_files(cluster):
+    job = cluster.ask("solve", "A.npy", "b.npy", output="x.npy")["id"]
+    cluster.ask("solve", "x.npy", matrix_of=job, output="b.npy")
+    assert A @ A @ np.load("b.npy") == pytest.approx(B)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier x can have the same bytes")
+@pytest.mark.parametrize("loads, name", [("b.npy", "small.bin"), ("eye.npy", "A.csv")])
+def test_x_replaces_no_matrix_that_has_the_size_of_an_x(cluster, loads, name):
+    A[:4, :4].tofile("small.bin"), np.savetxt("A.csv", A, delimiter=","), np.save("eye.npy", np.eye(N))
+    assert cluster.run("solve", "A.npy", loads, output=name).code == BAD_INPUT

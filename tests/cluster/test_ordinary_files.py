@@ -43,7 +43,7 @@ def test_mat_files_may_have_loads_in_any_shape_and_type(loads_in, version):
 @pytest.mark.parametrize("form", ["csr", "coo"])
 def test_sparse_loads_of_version_4_never_change_their_load_cases(loads_in, form):
     scipy.io.savemat("b.mat", {"f": scipy.sparse.csr_matrix(A[:, :2]).asformat(form)}, format="4")
-    assert "full(f)" in str(loads_in("b.mat"))
+    assert is_read_as(got := loads_in("b.mat"), A[:, :2].ravel()), got
 
 
 def test_a_row_of_matlab_v73_is_a_vector(loads_in):
@@ -101,6 +101,9 @@ def test_complex_numbers_of_cpp_are_told_from_an_accountants_negative_ones(loads
 def test_sparse_loads_may_all_be_zero(loads_in, form):
     scipy.sparse.save_npz("b.npz", sparse(0 * B).asformat(form))
     assert is_read_as(loads_in("b.npz"), 0 * B)
+    for version in "45":
+        scipy.io.savemat("b.mat", {"f": sparse(0 * B).asformat(form)}, format=version)
+        assert is_read_as(got := loads_in("b.mat"), 0 * B), got
 
 
 def test_a_packed_dataset_may_be_compressed_with_lzf(loads_in, configured):

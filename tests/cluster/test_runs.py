@@ -162,3 +162,18 @@ def test_only_missing_does_not_take_the_earlier_model_s_rows_for_its_own(script:
     script.send(script.old.a, share="0/2").wait().checked()
     script.send(script.new.a, only_missing=True).wait().checked()
     assert script.commit().wait().code == TAKEN
+
+
+def test_an_upload_goes_on_in_its_run_after_a_repeated_sender_has_failed(script: Script) -> None:
+    script.send(script.new.a, share="0/2").wait().checked()
+    assert script.send("was-cleaned-up.npy", share="0/2").wait().code == BAD_INPUT
+    script.send(script.new.a, share="1/2").wait().checked()
+    script.commit().wait().checked()
+    script.cluster.finish(script.id, script.new)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound upload makes the same requests")
+def test_a_run_that_is_given_to_the_senders_of_two_matrices_is_refused(script: Script) -> None:
+    script.send(script.old.a, share="0/2").wait().checked()
+    script.send(script.new.a, share="1/2").wait().checked()
+    assert script.commit().wait().code != 0
