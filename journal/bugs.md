@@ -468,3 +468,5 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2450 [One issued run for two matrices](2450-one-issued-run-for-two-matrices.md)
 - 2451 [result replaced the scales and their b](2451-result-replaced-the-scales-and-their-b.md)
 - 2452 [Sparse loads in MAT-files of version 4 were refused](2452-sparse-loads-in-mat-files-of-version-4-were-refused.md)
+- 2453 [x replaced inputs that need options to be read](2453-x-replaced-inputs-that-need-options-to-be-read.md)
+- 2454 [Python failed on a dataset whose own path is not UTF-8](2454-python-failed-on-a-dataset-whose-own-path-is-not-utf-8.md)

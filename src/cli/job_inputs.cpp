@@ -12,6 +12,10 @@ namespace {
 
 std::vector<std::string> readings_of(const std::string& file, const Json& job) {
   std::vector<std::string> readings{file, file + ":order=C", file + ":order=F"};
+  for (const client::Mark& delimiter : client::kDelimiters) {
+    for (const client::Mark& decimal : client::kDecimalMarks)
+      readings.push_back(fmt::format("{}:delimiter={},decimal={}", file, delimiter.word, decimal.word));
+  }
   for (const char* dtype : {"float64", "float32", "complex128", "complex64"}) {
     readings.push_back(fmt::format("{}:dtype={}", file, dtype));
     for (const char order : {'C', 'F'}) {

@@ -136,3 +136,28 @@ def test_steps_in_time_may_take_turns_with_two_files(cluster):
 def test_x_replaces_no_matrix_that_has_the_size_of_an_x(cluster, loads, name):
     A[:4, :4].tofile("small.bin"), np.savetxt("A.csv", A, delimiter=","), np.save("eye.npy", np.eye(N))
     assert cluster.run("solve", "A.npy", loads, output=name).code == BAD_INPUT
+
+
+def test_x_replaces_no_input_that_needs_options_to_be_read(cluster, scratch):
+    (scratch / "nodes.csv").write_text("node,load\n" + "".join(f"{i + 1},{B[i]}\n" for i in range(N)))
+    (scratch / "german.csv").write_text("".join(f"{load}\n".replace(".", ",") for load in B))
+    (scratch / "K.txt").write_text("".join(f"N{i} {' '.join(map(str, A[i]))}\n" for i in range(N)))
+    job, before = cluster.ask("solve", "A.npy", "b.npy", output="x.npy")["id"], contents(scratch)
+    for name in ("nodes.csv", "german.csv", "K.txt"):
+        assert cluster.run("result", job, output=name).code == BAD_INPUT, name
+    assert contents(scratch) == before
+
+    np.save("eye.npy", np.eye(N)), np.save("whole.npy", np.full((N, 2), 125.))
+    np.savetxt("x.txt", A[:, :2], header="from numpy")
+    for name in 2 * ("x.csv", "x.txt"):
+        cluster.ask("solve", "eye.npy", "whole.npy", output=name)
+
+
+@pytest.mark.parametrize("dtype, cases", [("f4", N // 4), ("f8", N // 2)])
+def test_a_wide_x_replaces_no_raw_matrix_of_another_size(cluster, dtype, cases):
+    A.astype(dtype).tofile("A.bin"), np.save("b.npy", A[:, :cases])
+    job = cluster.ask("solve", "A.npy", "b.npy", output="x.bin:order=C")["id"]
+    assert cluster.run("result", job, output="A.bin:order=C").code == BAD_INPUT
+    assert np.array_equal(np.fromfile("A.bin", dtype), A.astype(dtype).ravel())
+    for name in ("x.bin:order=F,records=1", "x.bin:order=C"):
+        cluster.ask("result", job, output=name)

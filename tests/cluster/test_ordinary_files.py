@@ -121,3 +121,13 @@ def test_an_open_file_may_have_names_in_another_encoding(loads_in, configured):
     with h5py.File("A.h5", "w") as file:
         file["Größe".encode("latin-1")], file["A"] = [1.0], A
         assert A @ farsolve.solve(file["A"], B) == pytest.approx(B)
+
+
+def test_an_open_dataset_may_have_a_path_that_is_not_utf_8(loads_in, configured):
+    path = "Brücke/K".encode("latin-1")
+    with h5py.File("A.h5", "w") as file:
+        file["bridge/K"] = A
+        file["bridge/K"].attrs["valid_min"] = -100
+        file.id.move(b"bridge", path[:-2])
+    with h5py.File("A.h5") as file:
+        assert A @ farsolve.solve(file[path], B) == pytest.approx(B)

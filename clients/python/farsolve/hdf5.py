@@ -73,8 +73,9 @@ def _states_its_order(dataset: Any) -> bool:
 
 def _path_in_its_file(dataset: Any) -> str | None:
     """`dataset.name` is the way by which it was reached, which may have begun in another file."""
-    def if_it_leads_there(path: str) -> str | None:
-        return path if not re.search("[,=]", path) and dataset.file.get(path) == dataset else None
+    def if_it_leads_there(path: str | bytes) -> str | None:
+        text = os.fsdecode(path)  # h5py gives bytes for what is not UTF-8
+        return text if not re.search("[,=]", text) and dataset.file.get(path) == dataset else None
 
     return if_it_leads_there(dataset.name or "/") or dataset.file.visit(if_it_leads_there)
 

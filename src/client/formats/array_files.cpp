@@ -90,11 +90,24 @@ void check_has_no_second_record(const InputFile& present) {
   }
 }
 
+// One that needs options to be read has labels or decimal commas, as no earlier x has.
+void check_is_no_table_with_options(const InputFile& present, char separator) {
+  const std::string start = start_of(present);
+  if (std::ranges::count(start, '\n') < 2 && present.size() == std::ssize(start)) return;
+  for (const ArrayName& reading : {ArrayName{.by_columns = false, .delimiter = separator, .decimal = '.'},
+                                   ArrayName{.by_columns = false}}) {
+    if (capture([&] { open_table(present, reading, Wanted::rhs, 0); })) return;
+  }
+  refuse(present,
+         "would be replaced whole, and it is no earlier x; remove it, or write to a file of its own");
+}
+
 // Of a .npy file whose x has so many columns that it looks like a matrix.
 constexpr std::string_view kWideResultNote = "farsolve x";
 
 // A square or wide array is a matrix or its rows, which the command need not have been given.
-void check_is_no_matrix(const InputFile& present, const ArrayName& name, Index n, Index cols) {
+void check_is_no_matrix(const InputFile& present, const ArrayName& name, Index n, Index cols,
+                        std::optional<Dtype> dtype) {
   const auto header = parse_npy_header(start_of(present));
   bool is_matrix = false;
   if (header) {
@@ -104,8 +117,12 @@ void check_is_no_matrix(const InputFile& present, const ArrayName& name, Index n
   } else if (cols >= n) {
     return;  // an earlier x looks the same
   } else if (format_by_ending(name.path) == Format::raw) {
-    // Only its size tells: it has room for A, whatever else it holds, and is no such x in either type.
-    is_matrix = present.size() >= 4 * n * n && present.size() > 2 * (n * cols + 1) * kNumberBytes;
+    // Only its size tells: it has room for A, whatever else it holds, and is no such x, bare or in a record.
+    const auto has_size_of_x = [&](Dtype type) {
+      const Bytes rest = present.size() - n * cols * entry_bytes(dtype.value_or(type));
+      return rest == 0 || rest == 2 * sizeof(std::int32_t);
+    };
+    is_matrix = present.size() >= 4 * n * n && !has_size_of_x(pb::FLOAT64) && !has_size_of_x(pb::COMPLEX128);
   } else {
     for (const auto by_columns : {std::optional<bool>(), std::optional(false)}) {
       for (const Wanted wanted : {Wanted::matrix, Wanted::rhs}) {
@@ -243,11 +260,16 @@ ArrayWriter::ArrayWriter(const std::string& name)
     : name_(name_to_write(name)),
       format_(format_by_ending(name_.path)),
       file_(name_.path, [this](const InputFile& present) {
-        if (x_size_) check_is_no_matrix(present, name_, x_size_->first, x_size_->second);
+        if (x_size_) {
+          check_is_no_matrix(present, name_, x_size_->first, x_size_->second,
+                             shape_.empty() ? std::nullopt : std::optional(dtype_));
+        }
         if (format_ == Format::npz) return check_npz_holds_only(present, name_.dataset);
         is_in_hdf5(format_) ? check_holds_only(present, name_.dataset) : check_holds_one_thing(present);
         check_is_an_array(present);
         if (format_ == Format::raw) check_has_no_second_record(present);
+        if (format_ == Format::csv) check_is_no_table_with_options(present, ',');
+        if (format_ == Format::tab_separated) check_is_no_table_with_options(present, '\t');
       }) {}
 
 void ArrayWriter::expect_x(Index n, Index cols) {
