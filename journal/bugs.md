@@ -470,3 +470,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2452 [Sparse loads in MAT-files of version 4 were refused](2452-sparse-loads-in-mat-files-of-version-4-were-refused.md)
 - 2453 [x replaced inputs that need options to be read](2453-x-replaced-inputs-that-need-options-to-be-read.md)
 - 2454 [Python failed on a dataset whose own path is not UTF-8](2454-python-failed-on-a-dataset-whose-own-path-is-not-utf-8.md)
+- 2455 [A first parameter behind an odd character was dropped](2455-a-first-parameter-behind-an-odd-character-was-dropped.md)

@@ -69,7 +69,7 @@ bool begins_with_missing_value(std::string_view text) {
   const std::string_view cell = text.substr(0, text.find_first_of(" \t,;\""));
   if (std::ranges::count(kWords, cell) > 0 || (cell.size() == 4 && cell[0] == '#' && cell[2] == '/'))
     return true;
-  if (cell.size() > 1 && cell.find_first_not_of('*') == cell.npos)
+  if (!cell.empty() && cell.find_first_not_of('*') == cell.npos)
     return true;  // too wide for Fortran's format
   const auto is_small = [](char c) { return 'a' <= c && c <= 'z'; };
   if (cell.size() < 3 || cell[0] != '#' || std::ranges::any_of(cell, is_small) ||
@@ -82,11 +82,16 @@ bool begins_with_missing_value(std::string_view text) {
 
 Index numbers_at_start_of(std::string_view line) {
   constexpr std::string_view kBetween = " \t,;\"";
+  const auto is_letter = [](char c) { return ('a' <= c && c <= 'z') || ('A' <= c && c <= 'Z'); };
+  // As in a namelist of Fortran, whose values go on in the next line.
+  if (line.ends_with(',')) line.remove_prefix(line.rfind('=') + 1);
   Index numbers = 0;
   for (std::size_t at = 0; (at = line.find_first_not_of(kBetween, at)) != line.npos; ++numbers) {
-    const std::size_t first = line.find_first_not_of("('+-.\u2212", at);
-    if ((first == line.npos || !is_digit(line[first])) && !begins_with_missing_value(line.substr(at))) break;
-    at = line.find_first_of(kBetween, at);
+    const std::string_view cell = line.substr(at, line.find_first_of(kBetween, at) - at);
+    if (std::none_of(cell.begin(), std::ranges::find_if(cell, is_letter), is_digit) &&
+        !begins_with_missing_value(line.substr(at)))
+      break;
+    at += cell.size();
   }
   return numbers;
 }
