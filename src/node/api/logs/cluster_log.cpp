@@ -26,7 +26,7 @@ constexpr char kMergedFile[] = ".merged";  // until it is whole
 constexpr std::size_t kMostInherited = 4 * kMiB;
 constexpr Index kHeirs = 2, kMostRefusals = 4;
 constexpr Seconds kTimeoutWithHeir{30}, kRefusalLasts{60};
-constexpr Seconds kFlushInterval{0.5}, kLookForLosses{1};
+constexpr Seconds kFlushInterval{0.5}, kLookForLosses{1}, kRetryInterval{5};
 constexpr Seconds kTimeoutWithWorker{5};
 constexpr Seconds kTimeoutToSettle{1};
 constexpr Index kRingsAtOnce = 16;
@@ -190,7 +190,8 @@ ClusterLog::ClusterLog(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& 
       })};
   scope_.spawn([this] {
     for (;; flush()) {
-      woken_.wait([&] { return has_news_; });
+      woken_.wait([&] { return has_news_ || !unwritten_.empty(); });
+      if (!has_news_) woken_.wait_for(kRetryInterval, [&] { return has_news_; });
       sleep_for(kFlushInterval);
     }
   });
@@ -221,17 +222,29 @@ void ClusterLog::settle() {
 void ClusterLog::flush() {
   const auto turn = flushing_.acquire();
   has_news_ = false;
-  std::vector<std::pair<std::string, std::string>> rings;
+  Batch news;
+  for (const auto& [ring, lines] : unwritten_) news[ring] = "";
   for (const auto& source : sources_) {
-    if (const auto drain = source.lock()) std::ranges::copy((*drain)(), std::back_inserter(rings));
+    const auto drain = source.lock();
+    for (const auto& [ring, lines] : drain ? (*drain)() : Batch()) news[ring] += lines;
   }
+  const std::vector<std::pair<std::string, std::string>> rings(news.begin(), news.end());
   for_each_index(std::ssize(rings), kRingsAtOnce, [&](Index i) {
-    const std::string& ring = rings[i].first;
-    const std::string lines = sealed_lines(rings[i].second);
-    if (const Status written = capture([&] { append(ring, lines); }); !written)
-      spdlog::warn("The log {} cannot be written: {}", ring, written.error().message);
-    if (!ring.ends_with(kDetails)) send_copy(ring, lines);
+    write(rings[i].first, sealed_lines(rings[i].second));
   }).value();
+}
+
+void ClusterLog::write(const std::string& ring, std::string lines) {
+  const std::string all = (unwritten_.contains(ring) ? unwritten_[ring] : "") + lines;
+  if (const Status written = capture([&] { append(ring, all); })) {
+    unwritten_.erase(ring);
+    lines = all;  // the keeper may have had no room either
+  } else if (!lines.empty()) {
+    spdlog::warn("The log {} cannot be written: {}", ring, written.error().message);
+    unwritten_[ring] = all.substr(std::max<Bytes>(0, std::ssize(all) - kFileSize));
+    woken_.notify();
+  }
+  if (!lines.empty() && !ring.ends_with(kDetails)) send_copy(ring, lines);
 }
 
 void ClusterLog::append(const std::string& ring, const std::string& lines) {
@@ -279,6 +292,9 @@ std::string ClusterLog::read_own(const pb::ReadAudit& query) {
     if (size == 0 || !is_wanted(file, query)) continue;
     const std::string lines = read_file(file);
     offload(Lane::io, [&] { selection.add(lines); });
+  }
+  for (const auto& [ring, lines] : unwritten_) {
+    if (is_wanted(ring, query)) selection.add(lines);
   }
   return fmt::format("{}", fmt::join(selection.lines(), "\n"));
 }
@@ -355,7 +371,7 @@ std::string ClusterLog::read_ring(const std::string& ring) {
     if (const Status read = capture([&] { text += "\n" + read_file(file); }); !read)
       spdlog::warn("The log {} is unreadable, and is not handed over: {}", file, read.error().message);
   }
-  return text;
+  return unwritten_.contains(ring) ? text + unwritten_[ring] : text;
 }
 
 std::string ClusterLog::read_file(const std::string& file) {

@@ -51,6 +51,7 @@ class ClusterLog {
 
  private:
   void flush();
+  void write(const std::string& ring, std::string lines);
   void append(const std::string& ring, const std::string& lines);
   void send_copy(const std::string& ring, const std::string& lines);
   std::string read_own(const pb::ReadAudit& query);
@@ -66,6 +67,7 @@ class ClusterLog {
   const Directory& directory_;
   std::vector<std::weak_ptr<std::function<Batch()>>> sources_;
   std::map<std::string, Bytes> sizes_;  // of the files
+  Batch unwritten_;                     // what the disk has refused so far, up to a file's worth of each ring
   bool has_news_ = false;
   Index copies_under_way_ = 0;
   Signal woken_;

@@ -115,6 +115,26 @@ TEST_F(AuditHandover, OnFullDisksHoldsUpADrainButNoRestart) {
   });
 }
 
+TEST_F(AuditHandover, HasTheEntriesThatFullDisksHadNoRoomFor) {
+  run([&] {
+    const auto fill = [&](Bytes taken) {
+      for (const auto& [name, api] : apis) cluster.world.node(name).drive().set_taken_by_others(taken);
+    };
+    const auto is_logged = [&] {
+      return send("GET", "/v1/audit").dump().find("nobody") != std::string::npos;
+    };
+    fill(32 * kGiB);
+    std::ignore = capture([&] { send("DELETE", "/v1/users/nobody", "a2"); });
+    sleep_for(Seconds(5));
+    EXPECT_TRUE(is_logged());
+    fill(0);
+    sleep_for(Seconds(30));
+    replace_disk("a2");
+    sleep_for(Seconds(15));
+    EXPECT_TRUE(is_logged());
+  });
+}
+
 TEST_F(AuditHandover, OfARingThatWasCutShortHoldsUpNoDrain) {
   run([&] {
     world::Drive& drive = cluster.world.node("a2").drive();
