@@ -139,15 +139,16 @@ def test_clocks_that_are_hours_apart_harm_neither_jobs_nor_their_figures(trial: 
         check_seconds(trial.cluster.status(job_id), time.monotonic() - began)
 
 
-@pytest.mark.parametrize("hours", [-5, 5])
+@pytest.mark.parametrize("workers, hours", [(5, -5), (5, 5), (6, -5)])
 def test_one_wrong_clock_among_a_bare_majority_begins_no_pin(new_cluster: NewCluster, example: Example,
-                                                             hours: int) -> None:
-    cluster, system = new_cluster(workers=5), example("random", 50)
+                                                             workers: int, hours: int) -> None:
+    cluster, system = new_cluster(workers=workers), example("random", 50)
     back = cluster.workers()[1:4]
     cluster.solve(system)
     cluster.kill(*cluster.workers())
-    cluster.wipe(*cluster.voters())
-    cluster.restart(*cluster.voters())
+    if 2 * len(back) > workers:  # or they could found no generation
+        cluster.wipe(*cluster.voters())
+        cluster.restart(*cluster.voters())
     for worker in back:
         start_with_clock(cluster, worker, hours if worker == back[0] else 0)
     for worker in back:

@@ -84,10 +84,12 @@ void ClusterClock::consult(const std::vector<Member>& workers) {
     if (reply && now() - asked_at < Seconds(kToleranceS))
       leads_s.push_back(lead_of(reply->message.unix_time_s()));
   };
-  if (2 * std::ssize(live) <= all || !for_each_index(std::ssize(live), kAskedAtOnce, read)) return;
-  if (2 * std::ssize(leads_s) <= all) return;
+  if (2 * std::ssize(live) < all || !for_each_index(std::ssize(live), kAskedAtOnce, read)) return;
+  if (leads_s.empty()) return;
 
   std::ranges::sort(leads_s);
+  if (2 * std::ssize(leads_s) == all) guess_by(leads_s);  // half of the workers may serve
+  if (2 * std::ssize(leads_s) <= all) return;
   const Index half = ceil_div(all, Index(2));
   const double least_s = leads_s[half - 1], most_s = leads_s.end()[-half];
   if (least_s > most_s + kToleranceS) return guess_by(leads_s);  // the absent workers decide
