@@ -43,15 +43,26 @@ inline bool is_named_like_a_matrix(const std::string& path) {
   return std::regex_search(path, usual);
 }
 
+inline bool is_named_like_loads(const std::string& path) {
+  const std::regex usual("(^|/)([bf]|[^/]{0,40}(rhs|load|force|case)[^/]{0,40})(/value)?$",
+                         std::regex::icase);
+  return std::regex_search(path, usual);
+}
+
 // The only one that can be the matrix, or else the right-hand sides.
 inline Result<std::string> only_candidate(const std::vector<std::string>& contents,
                                           const std::vector<Kind>& kinds, bool matrix, bool lacks_matrix) {
   if (contents.size() == 1) return contents[0];
-  // One square is A, or if A is given apart, must be named like it. Of several, one may be b.
-  const auto square = std::ranges::find(kinds, Kind::square);
-  const bool is_in_doubt = lacks_matrix && square != kinds.end() &&
-                           std::ranges::count(kinds, Kind::oblong) > 0 &&
-                           !is_named_like_a_matrix(contents[square - kinds.begin()]);
+  // One square is A, or if A is given apart, the names must say so. Of several, one may be b.
+  const auto name_of = [&](Kind kind) {
+    const auto found = std::ranges::find(kinds, kind);
+    return found == kinds.end() ? "" : contents[found - kinds.begin()];
+  };
+  const std::string square = name_of(Kind::square), oblong = name_of(Kind::oblong);
+  const std::regex just_b("(^|/)(b|rhs|loads?|forces?)(/value)?$", std::regex::icase);
+  const bool is_in_doubt = lacks_matrix && !square.empty() && !oblong.empty() &&
+                           !is_named_like_a_matrix(square) &&
+                           (is_named_like_loads(square) || !std::regex_search(oblong, just_b));
   const bool squares_count = matrix || is_in_doubt || std::ranges::count(kinds, Kind::square) > 1;
   std::vector<std::string> candidates;
   for (std::size_t i = 0; i < contents.size(); ++i) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
+#include <numeric>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -21,8 +22,16 @@ constexpr Bytes kHeaderSize = 128, kTagSize = 8;
 // stops unpacking before the checksum, so these two things are checked here.
 struct Extent {
   Bytes offset, size;
-  bool is_compressed;
+  bool is_compressed, is_big_endian = false;
 };
+
+// An element's type and size.
+std::array<std::uint32_t, 2> tag_at(const char* bytes, bool big_endian) {
+  std::array<std::uint32_t, 2> tag;
+  std::memcpy(tag.data(), bytes, sizeof tag);
+  for (std::uint32_t& word : tag) word = big_endian ? __builtin_bswap32(word) : word;
+  return tag;
+}
 
 std::vector<Extent> extents_in(const std::string& path, bool is_version_4) {
   std::ifstream file(path, std::ios::ate);
@@ -39,30 +48,53 @@ std::vector<Extent> extents_in(const std::string& path, bool is_version_4) {
       extents.push_back({at, size_of_mat4_variable(start).value_or(end + 1), false});
       continue;
     }
-    std::uint32_t tag[2];
-    std::memcpy(tag, start.data(), sizeof tag);
-    for (std::uint32_t& word : tag) word = big_endian ? __builtin_bswap32(word) : word;
-    extents.push_back({at + kTagSize, tag[1], tag[0] == MAT_T_COMPRESSED});
+    const auto [type, size] = tag_at(start.data(), big_endian);
+    extents.push_back({at + kTagSize, size, type == MAT_T_COMPRESSED, big_endian});
   }
   if (at != end) refuse("is a MAT-file that is truncated or damaged");
   return extents;
 }
 
-bool has_its_checksum(const std::string& path, const Extent& extent) {
+// Its first KiB, unpacked. Nothing if its checksum is wrong.
+std::optional<std::string> start_of(const std::string& path, const Extent& extent) {
   std::ifstream file(path);
   file.seekg(extent.offset);
+  std::string start(extent.is_compressed ? 0 : kKiB, '\0');
+  if (!extent.is_compressed) return file.read(start.data(), std::min(kKiB, extent.size)), start;
   std::vector<Bytef> in(64 * kKiB), out(256 * kKiB);
   z_stream stream{};
   int state = inflateInit(&stream);
-  for (Bytes left = extent.size; state == Z_OK; state = inflate(&stream, Z_NO_FLUSH)) {
+  for (Bytes left = extent.size; state == Z_OK;) {
     if (stream.avail_in == 0) {
       file.read(reinterpret_cast<char*>(stream.next_in = in.data()), std::min(left, std::ssize(in)));
       left -= stream.avail_in = uInt(file.gcount());
     }
     stream.next_out = out.data(), stream.avail_out = uInt(out.size());
+    state = inflate(&stream, Z_NO_FLUSH);
+    if (std::ssize(start) < kTagSize + kKiB) start.append(out.data(), stream.next_out);
   }
   inflateEnd(&stream);
-  return state == Z_STREAM_END;
+  start.resize(kTagSize + kKiB);
+  return state == Z_STREAM_END ? std::optional(start.substr(kTagSize)) : std::nullopt;
+}
+
+// Of version 5, where the flags, the shape and the name come before the numbers. matio reads as many as the
+// shape says, whatever their element holds.
+bool is_intact(const std::string& path, const Extent& extent, const matvar_t& variable) {
+  const auto start = start_of(path, extent);
+  if (!start || variable.class_type == MAT_C_SPARSE) return start.has_value();
+  const std::size_t count = std::accumulate(
+      variable.dims, variable.dims + (variable.dims ? variable.rank : 0), std::size_t{1}, std::multiplies());
+  for (Bytes at = 0, element = 0; at + kTagSize <= kKiB; ++element) {
+    auto [type, size] = tag_at(start->data() + at, extent.is_big_endian);
+    const bool is_in_its_tag = type >> 16;
+    if (is_in_its_tag) size = type >> 16, type &= 0xffff;
+    if (element == 3 && variable.isLogical && type == MAT_T_INT32) return false;  // the rows of a sparse one
+    if (element == 3)
+      return size == count * Mat_SizeOf(matio_types(std::min<std::uint32_t>(type, MAT_T_FUNCTION)));
+    at += kTagSize * (1 + (is_in_its_tag ? 0 : ceil_div(Bytes(size), kTagSize)));
+  }
+  return false;
 }
 
 matio_classes class_of_entries(const matvar_t& variable) {
@@ -240,10 +272,12 @@ class MatFile final : public Archive {
     std::vector<double> filled;
     if (is_sparse && is_version_4())
       filled = read_sparse_of_version_4(*file_, variable, name);
-    else if ((extents_[index].is_compressed && !has_its_checksum(path_, extents_[index])) ||
+    else if ((!is_version_4() && !is_intact(path_, extents_[index], variable)) ||
              (size > 0 && (Mat_VarReadDataAll(file_.get(), &variable) != 0 || !variable.data ||
                            (!is_sparse && Bytes(variable.nbytes) * parts != size))))
-      refuse("is a MAT-file in which '{}' is damaged", name);
+      refuse(
+          "is a MAT-file in which '{}' is damaged{}", name,
+          variable.isLogical ? ", as Octave leaves one that is sparse and logical; save it as double" : "");
     else if (is_sparse && size > 0)
       filled = with_its_zeros(variable, name);
     if (class_of_entries(variable) == MAT_C_SINGLE) narrow_in_place(filled.data(), filled.size());

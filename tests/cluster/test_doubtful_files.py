@@ -143,6 +143,8 @@ def test_a_square_beside_a_vector_is_taken_for_a_only_if_it_is(cluster, loads_in
     np.savez("model.npz", K=A, vector=2 * B)
     cluster.ask("solve", "model.npz", matrix_of=job, output="x.npy")
     assert A @ np.load("x.npy") == pytest.approx(2 * B)
+    np.savez("model.npz", Amat=A, rhs=B), np.savez("loads.npz", unit_loads=A, rhs=B)
+    assert loads_in("model.npz") == pytest.approx(B) and "several datasets" in str(loads_in("loads.npz"))
 
 
 def test_netcdf_has_gaps_in_complex_and_short_variables_too(loads_in):
@@ -160,17 +162,27 @@ def test_netcdf_has_gaps_in_complex_and_short_variables_too(loads_in):
     assert loads_in("b.nc:long,order=F").shape == (N, 3)
 
 
-def test_sparse_imaginary_parts_are_not_cast_to_the_type_of_the_real_ones(loads_in):
+def saved_as_sparse(flags, count, *numbers):
     def element(kind, data):
         return struct.pack("<II", kind, len(data)) + data + bytes(-len(data) % 8)
 
+    parts = [(6, struct.pack("<II", flags, count)), (5, struct.pack("<ii", N, 1)), (1, b"b"),
+             (5, np.arange(count, dtype="i4").tobytes()), (5, struct.pack("<ii", 0, count)), *numbers]
+    Path("b.mat").write_bytes(b"MATLAB 5.0 MAT-file".ljust(116) + bytes(8) + b"\0\1IM"
+                              + element(14, b"".join(element(*part) for part in parts)))
+    return "b.mat"
+
+
+@pytest.mark.parametrize("count", [N // 2, N])
+def test_the_indices_of_octaves_sparse_logical_loads_are_not_taken_for_them(loads_in, count):
+    assert "as double" in str(loads_in(saved_as_sparse(0x209, count, (9, np.ones(count).tobytes()))))
+    scipy.io.savemat("b.mat", {"a_long_name_of_loads": B > 0}, do_compression=count == N)
+    assert loads_in("b.mat").ravel() == pytest.approx(1. * (B > 0), abs=1e-9)
+
+
+def test_sparse_imaginary_parts_are_not_cast_to_the_type_of_the_real_ones(loads_in):
     def read(kind, real):
-        parts = [(6, struct.pack("<II", 0x805, N)), (5, struct.pack("<ii", N, 1)), (1, b"b"),
-                 (5, np.arange(N, dtype="i4").tobytes()), (5, struct.pack("<ii", 0, N)),
-                 (kind, real.tobytes()), (9, B.tobytes())]
-        Path("b.mat").write_bytes(b"MATLAB 5.0 MAT-file".ljust(116) + bytes(8) + b"\0\1IM"
-                                  + element(14, b"".join(element(*part) for part in parts)))
-        return loads_in("b.mat")
+        return loads_in(saved_as_sparse(0x805, N, (kind, real.tobytes()), (9, B.tobytes())))
 
     assert read(9, np.ones(N)).ravel() == pytest.approx(1 + 1j * B)
     assert "full(b)" in str(read(2, np.ones(N, "u1")))
