@@ -471,3 +471,8 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2453 [x replaced inputs that need options to be read](2453-x-replaced-inputs-that-need-options-to-be-read.md)
 - 2454 [Python failed on a dataset whose own path is not UTF-8](2454-python-failed-on-a-dataset-whose-own-path-is-not-utf-8.md)
 - 2455 [A first parameter behind an odd character was dropped](2455-a-first-parameter-behind-an-odd-character-was-dropped.md)
+- 2456 [The audit log dropped entries on full disks](2456-the-audit-log-dropped-entries-on-full-disks.md)
+- 2457 [The libraries could not factor a model that computes no b](2457-the-libraries-could-not-factor-a-model-that-computes-no-b.md)
+- 2458 [Octave's sparse logical b was read as its indices](2458-octaves-sparse-logical-b-was-read-as-its-indices.md)
+- 2459 [One slow clock ended new pins while half of the workers were down](2459-one-slow-clock-ended-new-pins-while-half-of-the-workers-were-down.md)
+- 2460 [b was refused beside a matrix with an unusual name](2460-b-was-refused-beside-a-matrix-with-an-unusual-name.md)

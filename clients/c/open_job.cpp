@@ -331,7 +331,7 @@ void OpenJob::try_to_commit(const std::optional<Numbers>& b, const client::RowSo
   const auto rhs = b ? std::make_unique<client::ViewedRows>(b->view, b->kind) : nullptr;
   client::Submission submission = (std::lock_guard(mutex_), submission_);
   if (is_factoring_) {
-    submission.keep = keep_for_factors();
+    submission.keep = keep_for_factors(), submission.only_factors = true;
   } else if (!committed_) {
     has_offered_loads_ = true, end_lease(lease_, Parting::nothing);
   }

@@ -10,7 +10,7 @@ from pathlib import Path
 import c_library as c
 import numpy as np
 import pytest
-from common import NewCluster, new_id
+from common import ROOT, NewCluster, new_id
 
 import farsolve
 from farsolve_lab import Cluster, issued, wait_until
@@ -36,6 +36,23 @@ def test_a_pin_is_renewed_while_the_quota_of_jobs_is_used_up(cluster: Cluster, s
     since_s = user.status(opened["id"])["created_at_s"]
     user.watch(lu.id, lambda job: (job["matrix"]["kept_until_s"] or 0) > since_s + 9, every_s=0.5)
     assert is_solved_by(lu)
+
+
+@pytest.mark.usefixtures("configured")
+@pytest.mark.parametrize("kind", ["real", "complex"])
+def test_a_model_that_computes_no_b_is_factored_and_may_be_again(scratch: Path, kind: str) -> None:
+    (data := scratch / "data").write_text(f"{N} {kind}")
+    subprocess.run(f"cc -static -Dfarsolve_model_rhs=unused {ROOT}/tests/models/wayward.c "
+                   "$(pkg-config --cflags --libs farsolve-model) -o model", shell=True, check=True,
+                   cwd=scratch, env=os.environ | {"PKG_CONFIG_PATH": str(ROOT / "build/lib/pkgconfig")})
+    model, name = farsolve.Model(scratch / "model", data), new_id()
+    for _ in range(2):
+        assert np.allclose(farsolve.lu_factor(model, id=name).solve(B), farsolve.solve(model, B))
+    with pytest.raises(farsolve.InvalidInput, match="computes no b"):
+        farsolve.solve(model)
+    data.write_text(f"{N + 1} {kind}")
+    with pytest.raises(farsolve.IdTaken):
+        farsolve.lu_factor(farsolve.Model(scratch / "model", data), id=name)
 
 
 def test_pins_outlast_an_outage_and_their_renewals_the_voters(new_cluster: NewCluster) -> None:

@@ -227,6 +227,7 @@ Json factor(Call& call, const Json& request) {
   client::Submission& submission = order.submission;
   submission.id = text(request, "id");
   submission.id_is_generated = request.at("id_is_generated");
+  submission.only_factors = true;
   if (a) submission.matrix = a.get(), submission.rhs = &zeros;
   submission.keep = client::keep_for_factors(
       submission.keep, submission.id_is_generated ? client::kKeepOwn : client::kKeepNamed);

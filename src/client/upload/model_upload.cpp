@@ -2,6 +2,7 @@
 
 #include "client/jobs.hpp"
 #include "client/rows/complex_rows.hpp"
+#include "client/rows/rows_in_memory.hpp"
 #include "client/upload/job_options.hpp"
 #include "client/upload/model_file.hpp"
 #include "client/upload/scales.hpp"
@@ -52,6 +53,13 @@ Json send_and_commit(Uploader& uploader, const Submission& submission, std::span
   return uploader.commit(document).value();
 }
 
+// Of a model that was sent without b, if it may need one. Only the cluster runs it. Otherwise zero.
+Index order_if_it_needs_loads(const Error& problem, const Json& job) {
+  if (problem.code == Code::conflict && job.at("state") != "uploading") return job.at("n");
+  if (problem.code != Code::invalid || !problem.message.starts_with("the model computes no b")) return 0;
+  return std::atoll(problem.message.c_str() + problem.message.rfind(' '));
+}
+
 }  // namespace
 
 Json submit_model(Failover& cluster, const Submission& given, const UploadObserver& observer) {
@@ -62,9 +70,10 @@ Json submit_model(Failover& cluster, const Submission& given, const UploadObserv
   std::optional<ComplexRows> complex_rhs;
   const auto widen_rhs = [&] {
     const bool is_real = submission.rhs && submission.rhs->dtype() == pb::FLOAT64;
-    if (is_real) submission.rhs = &complex_rhs.emplace(*given.rhs);
+    if (is_real) submission.rhs = &complex_rhs.emplace(*submission.rhs);
     return is_real;
   };
+  std::optional<RowsInMemory> zeros;
   Uploader uploader(cluster, submission.id, observer);
   for (int round = 1;; ++round) {
     uploader.open(opening_of(submission));
@@ -75,6 +84,11 @@ Json submit_model(Failover& cluster, const Submission& given, const UploadObserv
     const Error& problem = job.error();
     if (problem.code == Code::invalid && problem.message.starts_with("b must be complex128") && widen_rhs())
       continue;
+    if (const Index n = order_if_it_needs_loads(problem, uploader.job());
+        n > 0 && given.only_factors && !submission.rhs) {
+      submission.rhs = &zeros.emplace(n, 1, true);
+      continue;
+    }
     if (problem.code == Code::invalid && submission.id_is_generated && !was_committed)
       std::ignore = erase(cluster, submission.id);
     if (problem.code != Code::corrupt && !is_unknown(problem)) throw Failure(problem);

@@ -48,6 +48,7 @@ struct Submission {
   Index panel_width = 0;
   std::string user = {};
   bool id_is_generated = false;
+  bool only_factors = false;  // so a model that computes no b gets zeros
   bool transpose = false;
   bool conjugate = false;  // as well
   std::string label = {};

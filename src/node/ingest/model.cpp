@@ -133,8 +133,9 @@ pb::Job Uploads::seal_model(const pb::Job& found, Submission submission) {
     submission.shape.matrix_dtype = trial.dtype();
   } else if (!trial.has_fault()) {
     if (trial.rhs_count() == 0)
-      throw Failure(
-          error(Code::invalid, "the model computes no b, since it has no farsolve_model_rhs; give b"));
+      throw Failure(error(Code::invalid,
+                          "the model computes no b, since it has no farsolve_model_rhs; give b, with n = {}",
+                          trial.n()));
     // An upload of its own, or another client of this id would give it back the shape that says nothing.
     const Digest meant = input_digest(submission, manifest_of(matrix_of_model(job.id(), *submission.model)));
     submission.run = kPrivateRunMark + to_hex(meant.substr(0, 8));
