@@ -22,7 +22,7 @@
 namespace farsolve::control {
 namespace {
 
-constexpr Seconds kTick{0.5}, kTickUntilItVotes{0.1};
+constexpr Seconds kTick{0.5}, kTickUntilItVotes{0.1}, kBetweenLooksAtLog{10};
 constexpr Seconds kTimeToAnswer{4.5}, kTimeToResolve{3};
 constexpr Seconds kTimeToFetchSeed{60};  // for founders that are slower than the majority
 
@@ -67,6 +67,10 @@ void EtcdHost::run(const Start& start) {
       files_.drop_old_database();
     });
     beside.spawn([&] { keep_making_room(etcd_, launch.quota, [&] { return files_.free_space(); }); });
+    beside.spawn([&] {
+      for (std::string renewed_in;; sleep_for(kBetweenLooksAtLog))
+        std::ignore = capture([&] { files_.renew_entry_sums(etcd_, renewed_in); });
+    });
     beside.spawn([&] { await_damage_and_turn(), is_damaged = true; });
     beside.spawn([&] {
       const auto etcd = connect_to_etcd(loop_, config_);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "control/voter/etcd_process.hpp"
+#include "core/runtime/fiber.hpp"
 #include "core/validation.hpp"
 #include "farsolve/etcd_upkeep.pb.h"
 
@@ -110,19 +111,67 @@ void for_each_entry(std::string_view file, const std::function<void(Record::Entr
   }
 }
 
+// The index of the last entry of the log that the database has.
+std::uint64_t applied_index(Disk& disk, const std::string& member_folder) {
+  const std::string applied =
+      BoltFile(disk, member_folder + "/" + kEtcdDatabase).value("meta", "consistent_index");
+  return applied.empty() ? 0 : be64toh(number_at<std::uint64_t>(applied, 0));
+}
+
+void for_each_put(const Record::Entry& entry, const std::function<void(const pb::etcd::Put&)>& take) {
+  constexpr int kPlainPut = 4;  // the field of one by itself, as etcdctl sends it
+  Record::Request request;
+  if (entry.type() != 0 || !request.ParseFromString(entry.request()) || !request.has_header()) return;
+  pb::etcd::Txn transaction;
+  validate(transaction.ParseFromString(request.txn()), "etcd logs transactions");
+  for (const auto* operations : {&transaction.if_held(), &transaction.otherwise()}) {
+    for (const pb::etcd::Operation& operation : *operations) {
+      if (operation.has_put()) take(operation.put());
+    }
+  }
+  const auto& others = request.GetReflection()->GetUnknownFields(request);
+  for (int i = 0; i < others.field_count(); ++i) {
+    pb::etcd::Put put;
+    if (others.field(i).number() == kPlainPut && put.ParseFromString(others.field(i).length_delimited()))
+      take(put);
+  }
+}
+
 }  // namespace
+
+std::vector<Disk::Entry> log_files(Disk& disk, const std::string& member_folder) {
+  std::vector<Disk::Entry> files = disk.list(member_folder + "/" + kEtcdLog).value();  // their names count up
+  std::erase_if(files,
+                [](const Disk::Entry& file) { return !file.name.ends_with(".wal") || file.size <= 0; });
+  return files;
+}
+
+bool for_each_logged_put(Disk& disk, const std::string& member_folder, const std::string& first_file,
+                         const std::function<void(const pb::etcd::Put&)>& take) {
+  const std::vector<Disk::Entry> files = log_files(disk, member_folder);
+  std::optional<std::uint64_t> last;
+  bool has_gap = false;
+  for (auto file = std::ranges::find(files, first_file, &Disk::Entry::name); file != files.end(); ++file) {
+    const Buffer bytes = disk.read(member_folder + "/" + kEtcdLog + "/" + file->name, 0, file->size).value();
+    offload(Lane::io, [&] {
+      for_each_entry(bytes.view(), [&](Record::Entry& entry) {
+        has_gap |= last && entry.index() > *last + 1;
+        last = entry.index();
+        for_each_put(entry, take);
+      });
+    });
+    if (!last || has_gap) return false;
+  }
+  return last && *last >= applied_index(disk, member_folder);
+}
 
 std::vector<pb::etcd::Txn> log_tail(Disk& disk, const std::string& member_folder) {
   const std::string log = member_folder + "/" + kEtcdLog;
-  std::vector<Disk::Entry> files = disk.list(log).value();  // their names count up
-  std::erase_if(files,
-                [](const Disk::Entry& file) { return !file.name.ends_with(".wal") || file.size <= 0; });
+  std::vector<Disk::Entry> files = log_files(disk, member_folder);
   if (files.empty()) return {};
   if (std::ssize(files) > kFilesRead) files.erase(files.begin(), files.end() - kFilesRead);
 
-  const std::string applied =
-      BoltFile(disk, member_folder + "/" + kEtcdDatabase).value("meta", "consistent_index");
-  const std::uint64_t first = 1 + (applied.empty() ? 0 : be64toh(number_at<std::uint64_t>(applied, 0)));
+  const std::uint64_t first = 1 + applied_index(disk, member_folder);
   std::vector<Record::Entry> entries;
   for (const Disk::Entry& file : files) {
     // An entry overwrites those from its index on.

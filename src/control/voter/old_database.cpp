@@ -65,6 +65,7 @@ class PrivateCopy final : public MemberHost::OldDatabase {
  public:
   PrivateCopy(EventLoop& loop, VoterFiles& files, const VoterConfig& self, const Credentials& own) {
     files.clear_scratch();
+    std::ignore = capture([&] { sums_ = files.sums_of_old_database(); });  // before the log goes
     const Status replayed = capture([&] {
       const auto tail = files.tail_of_old_log();
       files.make_room();
@@ -99,6 +100,7 @@ class PrivateCopy final : public MemberHost::OldDatabase {
  private:
   // 0 is the latest revision. Returns which it was.
   Revision note_contents(Revision revision) {
+    const bool has_sums = sums_ && revision == 0;
     std::uint64_t sum = 0;
     Revision latest_entry = 0;
     for (std::string first = kLowestKey;;) {
@@ -109,6 +111,8 @@ class PrivateCopy final : public MemberHost::OldDatabase {
         sum = checksum(fmt::format("{} {} {} ", entry.key, entry.created, entry.modified), sum);
         sum = checksum(entry.value, sum);
         check_value(entry);
+        validate(!has_sums || std::ranges::binary_search(*sums_, sum_of_entry(entry.key, entry.value)),
+                 "an entry is as it was written");
         latest_entry = std::max({latest_entry, entry.created, entry.modified});
       }
       if (std::ssize(page.reads[0]) < kEntriesPerPage) break;
@@ -121,6 +125,7 @@ class PrivateCopy final : public MemberHost::OldDatabase {
   }
 
   pb::DatabaseFacts facts_;
+  std::optional<EntrySums> sums_;
   std::optional<PrivateEtcd> etcd_;
 };
 

@@ -117,6 +117,12 @@ fs::path VoterFiles::fetch_seed(const MemberHost::Start& start) {
 
 void VoterFiles::clear_scratch() { std::ignore = disk_.remove(kScratch); }
 
+void VoterFiles::renew_entry_sums(const OwnEtcd& etcd, std::string& renewed_in) {
+  control::renew_entry_sums(disk_, kMember, etcd, renewed_in);
+}
+
+std::optional<EntrySums> VoterFiles::sums_of_old_database() { return close_entry_sums(disk_, kOld); }
+
 std::vector<pb::etcd::Txn> VoterFiles::tail_of_old_log() { return log_tail(disk_, kOld); }
 
 // The log goes first, since its indices mean nothing to the new file.

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "control/voter/entry_sums.hpp"
 #include "control/voter/member_host.hpp"
 #include "core/disk/folder_disk.hpp"
 #include "farsolve/etcd.pb.h"
@@ -12,7 +13,7 @@ namespace farsolve::control {
 // A voter's data folder. etcd never starts again on what it has left there. Calls may wait in a fiber, and
 // throw Failure.
 //
-//   etcd/          the running member's files, and its charter once it has voted
+//   etcd/          the running member's files, and its charter and entry sums once it has voted
 //   old-etcd/      the files of the last member that voted, which may seed the next cluster
 //   scratch/       a seed that is being fetched, and a copy of the old database that is being examined
 //   damaged-etcd/  the last few databases that were found damaged
@@ -36,11 +37,13 @@ class VoterFiles {
   std::optional<Bytes> largest_seed();
   void set_damaged_member_aside() const;
   void note_vote(const pb::Charter& charter);
+  void renew_entry_sums(const OwnEtcd& etcd, std::string& renewed_in);
   // Returns the file.
   std::filesystem::path fetch_seed(const MemberHost::Start& start);
   void clear_scratch();
 
   std::filesystem::path old_database() const;
+  std::optional<EntrySums> sums_of_old_database();
   std::vector<pb::etcd::Txn> tail_of_old_log();
   // With a copy that has been given that tail.
   void replace_old_database(const std::filesystem::path& scratch);

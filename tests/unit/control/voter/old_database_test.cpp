@@ -100,6 +100,33 @@ TEST_F(OldDatabases, WithOneDamagedValueHaveNoRevision) {
   });
 }
 
+TEST_F(OldDatabases, WithADamagedKeyOrPlainValueHaveNoRevision) {
+  block_on(loop, [&] {
+    with_member({}, [&] { commit({.puts = {{"seeded-key", "seeded-value"}}}).value(), write_a_chain(); });
+    ASSERT_GT(examine().revision(), 0);
+    Revision last = 0;
+    with_member(files.old_database(), [&] {
+      std::string renewed_in;
+      files.renew_entry_sums(etcd, renewed_in);
+      commit({.puts = {{"logged-key", "logged-value"}}}).value();
+      pb::etcd::Put by_hand;
+      by_hand.set_key("by hand");
+      etcd.call("/etcdserverpb.KV/Put", by_hand, Seconds(60));
+      etcd.call("/etcdserverpb.Maintenance/Defragment", pb::etcd::Nothing(), Seconds(60));  // saves the file
+      last = write_a_chain();
+    });
+    for (int i = 0; i < 2; ++i) ASSERT_EQ(examine().revision(), last);
+    std::ifstream file(files.old_database());
+    const std::string sound(std::istreambuf_iterator<char>(file), {});
+    for (const char* place : {"seeded-key", "seeded-value", "logged-key", "logged-value"}) {
+      std::string bytes = sound;
+      for (auto at = bytes.find(place); at != bytes.npos; at = bytes.find(place)) bytes[at] ^= 1;
+      std::ofstream(files.old_database()) << bytes;
+      EXPECT_EQ(examine().revision(), 0) << place;
+    }
+  });
+}
+
 TEST_F(OldDatabases, HaveTheCommitsAfterAnAlarmWhoseEndIsOnlyInTheLog) {
   block_on(loop, [&] {
     const std::filesystem::path file = files.member_folder() / kEtcdDatabase, copy = folder / "with-alarm";

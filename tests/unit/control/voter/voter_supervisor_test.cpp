@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/control/voter/model_voters.hpp"
@@ -92,6 +93,23 @@ TEST_F(Supervisors, FoundersWithTooFewSoundDatabasesWaitForAVoterThatStartsLate)
     restart({5, 6, 7});
     expect_all_to_vote_after_foundings(1);
     EXPECT_EQ(seed_revision(), last_revision);
+  });
+}
+
+// A known issue: the founders cannot tell them from voters that are gone for good.
+TEST_F(Supervisors, IsExpectedToFailToWaitForSoundDatabasesThatComeAMinuteLate) {
+  run([&] {
+    const auto lagging = voters[0].disk;
+    sleep_for(Seconds(1));
+    for (int voter = 0; voter < 8; ++voter) voters[voter].node.lose_power();
+    const Index last_revision = voters[7].disk.revision();
+    voters[0].disk = voters[1].disk = voters[2].disk = lagging;
+    voters[3].disk.clear_revision(), voters[4].disk.clear_revision();
+    restart({0, 1, 2, 3, 4});
+    sleep_for(Seconds(60));
+    restart({5, 6, 7});
+    expect_all_to_vote_after_foundings(1);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seed_revision(), last_revision), "last_revision");
   });
 }
 
