@@ -425,7 +425,7 @@ paths:
     post:
       summary: Says which parts make the job, and queues it. Without `rereadable`, success is the acknowledgement.
       description: |
-        The first commit fixes the id's data, unless it is `rereadable` and its rows are lost before the acknowledgement.
+        The first commit fixes the id's data.
         A later one returns the same job if it names the same data and
         the same scales, entry_error, transpose and conjugate, whatever its other options, and fails with conflict otherwise.
         Without matrix_parts it means the rows of its run, or without one, those of the senders that stay.
@@ -736,7 +736,7 @@ components:
         Without it, a share, admin or models is refused, with conflict, once one of that job or user has been ended, or rebuilt voters may have forgotten that.
       schema: {type: string}
     run: {name: run, in: query, schema: {$ref: "#/components/schemas/Run"}}
-    input: {name: input, in: query, description: "The `input_sha256` that you mean. A job with another is a conflict. So is a result without it, if other data was committed under the id before.", schema: {$ref: "#/components/schemas/Digest"}}
+    input: {name: input, in: query, description: "The `input_sha256` that you mean. A job with another is a conflict. So is a result without it, if an earlier release has let the id have two inputs.", schema: {$ref: "#/components/schemas/Digest"}}
     id: {name: id, in: path, required: true, schema: {type: string, maxLength: 100, pattern: "^([a-z0-9._-]+/)?[A-Za-z0-9._-]+$"}}
     user: {name: user, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9._-]{0,31}$"}}
     token: {name: token, in: path, required: true, description: The token's id., schema: {type: string}}

@@ -43,6 +43,8 @@ class Store {
   Result<Receipt> put(const BlockId& id, Buffer bytes, const std::string& home_site = {},
                       const std::string& home_worker = {}, Redundancy redundancy = Redundancy::full,
                       Precedence precedence = Precedence::usual, std::optional<std::uint64_t> checksum = {});
+  // As safe as a put(), for a few bytes. A worker that pauses does not delay it.
+  Status broadcast(const BlockId& id, const Buffer& bytes);
   // Checked bytes, from this disk, else from `holders`, else from any copy, else from parity.
   Result<Buffer> get(const BlockId& id, const std::vector<std::string>& holders = {});
   // The same, faster, for work that can be done again: the scanner sees this disk's bytes before they are

@@ -173,7 +173,7 @@ def test_a_handle_that_was_opened_on_a_provisional_job_sends_what_is_lost(
 
 
 @pytest.mark.essential
-def test_an_id_is_bound_as_long_as_its_input_lasts(new_cluster: NewCluster, example: Example) -> None:
+def test_an_id_is_bound_by_its_commit_even_if_its_input_is_lost(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300})
     system, other = example("dam", N), example("random", N)
     for job_id in "solved", "lost":
@@ -190,7 +190,8 @@ def test_an_id_is_bound_as_long_as_its_input_lasts(new_cluster: NewCluster, exam
             system = example("bridge", N)
     wipe_all_copies(cluster, system)
     cluster.watch("lost", lambda job: job["state"] == "uploading")
-    cluster.solve(other, id="lost")
+    assert cluster.run("submit", other.a, other.b, id="lost").code == TAKEN
+    cluster.solve(system, id="lost", **SLOWLY)
 
 
 def in_python(cluster: Cluster, call: str) -> Running:
@@ -222,7 +223,7 @@ def staying(cluster: Cluster, system: System) -> list[Running]:
 
 
 @pytest.mark.parametrize("start", [solving, solving_in_python, staying])
-def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_job_for_its_own(
+def test_a_client_that_sleeps_while_its_input_is_lost_keeps_its_id_against_other_data(
         new_cluster: NewCluster, example: Example, start: Callable[[Cluster, System], list[Running]]) -> None:
     cluster, system = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300}), example("dam", N)
     hold("job", HELD_AT)
@@ -234,12 +235,15 @@ def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_j
         wipe_all_copies(cluster, system)
         job = cluster.watch("job", lambda job: job["state"] in ("uploading", "solved"))
         assert job["state"] == "uploading", "the job ended before the fault"
-        cluster.solve(example("random", N), id="job")
+        other = example("random", N)
+        assert cluster.run("submit", other.a, other.b, id="job").code == TAKEN
+        cluster.solve(system, id="job", **SLOWLY)
     finally:
         for client in clients:
             client.process.send_signal(signal.SIGCONT)
-    assert [client.wait().code for client in clients] == [TAKEN] * len(clients)
-    assert not cluster.config.with_name("x.npy").exists()
+    assert [client.wait().code for client in clients] == [0] * len(clients)
+    if start is solving:
+        assert np.array_equal(np.load(cluster.config.with_name("x.npy")), np.load(system.x))
 
 
 def test_senders_that_stay_learn_that_a_job_was_acknowledged_with_other_rows(new_cluster: NewCluster,

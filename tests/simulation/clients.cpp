@@ -270,7 +270,7 @@ Result<pb::Job> Clients::await_acknowledgement(const ClientTask& client_task, pb
   return job;
 }
 
-// Somebody else watches what becomes of the job: it is acknowledged, or ends, or its id comes free.
+// Somebody else watches what becomes of the job: it is acknowledged, or ends, or loses its input.
 void Clients::leave_to_itself(const ClientTask& client_task) {
   probe("client.died_before_acknowledgement");
   for (;; sleep_for(kRetryPause)) {
@@ -284,11 +284,23 @@ void Clients::leave_to_itself(const ClientTask& client_task) {
     note_acknowledgement(client_task, view->job);
     return follow(client_task.id);
   }
-  probe("client.took_over_free_id");
   ClientTask& successor = later_client_tasks_.emplace_back(client_task);
   successor.system = std::exchange(successor.successor, nullptr);
   successor.matrix_of.clear();
-  run_client_task(successor);
+  for (;;) {
+    const Index rebuilds = cluster_.etcd_rebuilds();
+    const auto job = submit(successor);
+    expect(!job, "the id {} went to other data after its commit", client_task.id);
+    const Code code = job.error().code;
+    if (code == Code::conflict) break;
+    if (code != Code::corrupt && !is_upload_gone(job.error()) &&
+        (code != Code::not_found || rebuilds == cluster_.etcd_rebuilds()))
+      return check_refusal(successor, job.error());
+  }
+  probe("client.found_lost_id_bound");
+  ClientTask& again = later_client_tasks_.emplace_back(client_task);
+  again.successor = nullptr;
+  run_client_task(again);
 }
 
 void Clients::send_parts(const ClientTask& client_task) {

@@ -48,7 +48,7 @@ struct ClientTask {
   bool stays = false;              // and can send its rows again until the acknowledgement
   bool needs_only_answer = false;  // so it leaves once the job has ended
   std::string site = {};           // at which it keeps all parts, as if its links were slow
-  // Its client dies once the job is provisional. If the id comes free, this other system takes it.
+  // Its client dies once the job is provisional. If it loses its input, this other system asks for the id.
   std::shared_ptr<const System> successor = {};
   // It first commits as the senders of shares do, without digests.
   bool in_shares = false;

@@ -320,7 +320,7 @@ TEST(Simulation, KeepsEveryPromiseForJobsThatStartBeforeTheirAcknowledgement) {
   if (findings.traces.size() < kDeferredParitySeeds || campaign.workers != 0) return;
   for (const char* path :
        {"audit.acknowledged_input", "audit.acknowledged_outcome", "audit.unbound_input_was_out_of_reach",
-        "client.submitted_again", "client.took_over_free_id", "fault.coordinator_lost_before_acknowledging",
+        "client.submitted_again", "client.found_lost_id_bound", "fault.coordinator_lost_before_acknowledging",
         "node.acknowledged_by_parity", "node.id_unbound", "store.parity_sent_in_batch"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }

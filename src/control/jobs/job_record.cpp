@@ -6,6 +6,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/etcd/pins_key.hpp"
+#include "control/jobs/binding.hpp"
 #include "control/jobs/job_table.hpp"
 #include "control/jobs/matrix_use.hpp"
 #include "control/jobs/provisional.hpp"
@@ -159,9 +160,12 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
     if (before && before->state() == pb::RUNNING) transaction.puts.push_back(end_of_run(after));
   }
   const bool awaited = before && awaits_acknowledgement(*before);
+  if (before && before->state() == pb::UPLOADING && awaits_acknowledgement(after))
+    transaction.puts.push_back({binding_key(after.id()), to_hex(after.input_digest())});
   if (awaited && after.state() == pb::UPLOADING) {
     transaction.erasures.push_back(KeyRange::under(log_prefix(after.id())));
-    transaction.puts.push_back({former_inputs_prefix(after.id()) + to_hex(before->input_digest()), ""});
+    transaction.puts.push_back(
+        {binding_key(after.id()), to_hex(before->input_digest())});  // stored jobs lack it
   }
   if (awaits_acknowledgement(after) && (!awaited || owed_parity_of(*before) != owed_parity_of(after)))
     transaction.puts.push_back({kProvisional.key(after.id()), owed_parity_of(after)});
@@ -231,6 +235,8 @@ class Rewrite {
       auto job = capture([&] {
         const auto record = decode<pb::JobRecord>(seen_.single(i));
         const Draft draft = draft_from(record, edits_[i], transaction);
+        if (!draft.overrules && record.job().input_digest().empty() && !draft.job->input_digest().empty())
+          hold_to_binding(*draft.job, transaction);
         if (!record.has_job() || !same(record.job(), *draft.job) || !draft.also.puts.empty())
           written.emplace(i, add(record, seen_.single(i).modified, draft, transaction));
         return *draft.job;
@@ -242,6 +248,22 @@ class Rewrite {
       transaction.conditions.push_back({guard_keys_[i], seen_.single(edits_.size() + i).modified});
     seen_ = etcd_.commit(transaction).value();
     for (const auto& [i, record] : written) outcomes_[i] = seen_.held ? record.job() : fate_of(i, record);
+  }
+
+  // Nearly every id has none, so it is read only along with the first try.
+  void hold_to_binding(const pb::Job& job, Transaction& transaction) {
+    const KeyRange key = KeyRange::only(binding_key(job.id()));
+    const std::size_t place = std::ranges::find(reads_, key, &Read::range) - reads_.begin();
+    if (place == reads_.size()) reads_.push_back({key}), transaction.reads.push_back({key});
+    const Entry binding = place < seen_.reads.size() ? seen_.single(place) : Entry();
+    if (binding.modified != 0 && binding.value != to_hex(job.input_digest())) {
+      probe("control.id_stayed_bound");
+      throw Failure(error(Code::conflict,
+                          "the id {} is taken: different data was committed under it, and lost before its "
+                          "acknowledgement; submit that again, or choose another id",
+                          job.id()));
+    }
+    transaction.conditions.push_back({key.begin, binding.modified});
   }
 
   Draft draft_from(const pb::JobRecord& record, const JobEdit& edit, const Transaction& so_far) const {

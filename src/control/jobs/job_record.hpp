@@ -21,7 +21,7 @@ struct Draft {
 // The entry at kEpochKey. Throws Failure.
 Epoch epoch_in(const Entry& counter);
 
-// Of an empty key for each input that was committed under the id and then lost. Its digest follows, in hex.
+// Of an empty key for each input that an earlier release let the id lose. Its digest follows, in hex.
 std::string former_inputs_prefix(const std::string& id);
 
 Error no_such_job(const std::string& id);

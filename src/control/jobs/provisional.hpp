@@ -10,7 +10,7 @@
 //  2. Only acknowledge() ends that, after a look at every part has found durability_to_be_saved().
 //  3. No client is told of an acknowledgement before a record in the store says so. The record of an ending
 //     says whether the job was still provisional, so a new generation takes no ending for an acknowledgement.
-//  4. A provisional job that has not ended has no record, and may lose its id. One that has ended keeps it.
+//  4. A provisional job that has not ended has no record, and may be lost. Its id stays bound (binding.hpp).
 namespace farsolve::control {
 
 // Whether the parts of its matrix need no parity for now.
@@ -45,7 +45,7 @@ void request_parts(pb::Job& job, const std::vector<Index>& wanted = {});
 void stop_taking_parts(pb::Job& job);
 // `checked` is what every part of its matrix has just been found to have.
 void acknowledge(pb::Job& job, pb::Durability checked);
-// Makes it an upload again, which any data can take over and which expires.
+// Makes it an upload again, which expires unless its data is committed anew.
 void unbind(pb::Job& job);
 
 }  // namespace farsolve::control

@@ -137,7 +137,8 @@ std::vector<std::string> input_buckets(const pb::Job& job) {
 Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const Settings& settings,
                                Retention confirm_from) {
   const auto name = parse_bucket_name(bucket);
-  if (!name || name->kind == "record" || name->kind == "recovery") return Retention::keep;
+  if (!name || name->kind == "record" || name->kind == "recovery" || name->kind == "key")
+    return Retention::keep;
   return capture([&] {
     // A hint is enough to keep something, but not to lose it.
     const Look peek = [&](const std::vector<Read>& reads) { return etcd.peek(reads).value(); };

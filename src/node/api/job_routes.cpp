@@ -393,14 +393,14 @@ HttpReply Api::status(const HttpRequest& request) {
 HttpReply Api::cancel(const HttpRequest& request) {
   const std::string id = managed_job(request);
   pb::Job job;
-  end_meant_job(worker_.table(), request, id,
+  end_meant_job(worker_, request, id,
                 [&](const Intent& intent) { job = worker_.jobs().cancel(id, intent).value(); });
   return reply_with(job_document(worker_.jobs().view(job), request.caller));
 }
 
 HttpReply Api::erase(const HttpRequest& request) {
   const std::string id = managed_job(request);
-  end_meant_job(worker_.table(), request, id,
+  end_meant_job(worker_, request, id,
                 [&](const Intent& intent) { worker_.jobs().erase(id, intent).value(); });
   return reply_with();
 }

@@ -3,6 +3,7 @@
 #include "control/jobs/job_record.hpp"
 #include "core/api/job_id.hpp"
 #include "node/api/documents/requests.hpp"
+#include "node/jobs/lasting_keys.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -18,18 +19,21 @@ class Misses {
         key_(fmt::format("version/missed/{}/{}", owner_of(id), checksum(sha256(id)) % kLists)),
         item_(to_hex(sha256(id).substr(0, 8)) + " ") {}
 
-  bool has_it() const { return read().value.find(item_) != std::string::npos; }
+  bool has_it() const { return is_in(read()); }
 
-  void add_it() const {
-    for (control::Entry list = read(); list.value.find(item_) == std::string::npos; list = read()) {
+  void add_it(control::Membership& members, store::Store& store) const {
+    for (control::Entry list = read(); !is_in(list); list = read()) {
       const std::string latest = (item_ + list.value).substr(0, kIdsInAList * item_.size());
       etcd_.commit({.conditions = {{key_, list.modified}}, .puts = {{key_, latest}}}).value();
     }
+    make_key_last(members, store, key_, [&](const control::Entry& list) { return is_in(list); }).value();
+    erase_earlier_copies(store, key_);
   }
 
  private:
   static constexpr std::size_t kLists = 512, kIdsInAList = 32;
 
+  bool is_in(const control::Entry& list) const { return list.value.find(item_) != std::string::npos; }
   control::Entry read() const { return etcd_.commit({.reads = {{KeyRange::only(key_)}}})->single(0); }
 
   control::KeyValue& etcd_;
@@ -38,8 +42,9 @@ class Misses {
 
 }  // namespace
 
-void end_meant_job(control::JobTable& table, const HttpRequest& request, const std::string& id,
+void end_meant_job(Worker& worker, const HttpRequest& request, const std::string& id,
                    const std::function<void(const Intent&)>& end) {
+  control::JobTable& table = worker.table();
   const bool is_named = request.query.contains("created_at_s");
   const Misses misses(table.etcd(), id);
   Intent intent{[&] {
@@ -56,7 +61,8 @@ void end_meant_job(control::JobTable& table, const HttpRequest& request, const s
   if (is_named)
     intent.created_at_s = parse_number<double>("created_at_s", parameter(request, "created_at_s"));
   const Status ended = capture([&] { end(intent); });
-  if (!is_named && !ended && ended.error().code == Code::not_found) misses.add_it();
+  if (!is_named && !ended && ended.error().code == Code::not_found)
+    misses.add_it(worker.members(), worker.store());
   ended.value();
 }
 

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "control/jobs/binding.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/readers.hpp"
 #include "control/jobs/retention.hpp"
@@ -14,6 +15,7 @@
 #include "node/ingest/marks.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
+#include "node/jobs/lasting_keys.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/jobs/upload_expiry.hpp"
 #include "node/uploads/acknowledger.hpp"
@@ -132,6 +134,15 @@ void check_is_in_group(const pb::Job& job, const std::string& group) {
   throw Failure(error(Code::conflict,
                       "job {} was submitted {}, and cannot join the group {}; choose another id", job.id(),
                       job.group().empty() ? "without a group" : "with the group " + job.group(), group));
+}
+
+// Such a job has no record yet. One that an earlier release committed has no binding either.
+void make_binding_last(control::Membership& members, store::Store& store, const pb::Job& job) {
+  const auto is_its_own = [&, generation = members.generation()](const control::Entry& binding) {
+    return binding.modified == 0 ? members.generation() == generation
+                                 : binding.value == to_hex(job.input_digest());
+  };
+  make_key_last(members, store, control::binding_key(job.id()), is_its_own).value();
 }
 
 // Whether a commit that names no digests means the matrix of a job that has been committed.
@@ -271,6 +282,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
         !inherits_the_same_error(job, named, lent))
       throw Failure(taken(id));
     check_is_in_group(job, named.group.value_or(""));
+    if (job.has_provisional() && !control::has_ended(job.state())) make_binding_last(members_, store_, job);
     if (named.computes_rhs && takes_parts(job)) restore_own_rhs(job, named);
     return commit_again(job, named);
   });

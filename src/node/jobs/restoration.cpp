@@ -14,6 +14,7 @@
 #include "core/validation.hpp"
 #include "node/jobs/ended_shares.hpp"
 #include "node/jobs/import.hpp"
+#include "node/jobs/lasting_keys.hpp"
 #include "node/jobs/shape.hpp"
 #include "node/jobs/table_check.hpp"
 
@@ -70,7 +71,7 @@ class Restorer {
     }
     check_table(table_, listed_);
     if (is_in_doubt(control::last_of(inheritance_.line))) suspend_listed_shares();
-    read_all_records();
+    side_by_side([&] { read_all_records(); }, [&] { restore_lasting_keys(store_, inheritance_); });
     for (StoredRecord& record : import_.set_rivals_aside()) enter(record, nullptr);
     std::ranges::sort(
         jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });

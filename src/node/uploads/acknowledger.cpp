@@ -230,7 +230,7 @@ void Acknowledger::look_for_loss(const pb::Job& job, Loss& loss) {
   };
   const bool unbound = table_.update(job.id(), change)->state() == pb::UPLOADING;
   probe(unbound ? "node.id_unbound" : "node.parts_requested");
-  if (unbound) JobLog{job.id()}.warn("Its input is lost and nobody sends it again, so the id is free");
+  if (unbound) JobLog{job.id()}.warn("Its input is lost and nobody sends it again, so it is an upload again");
 }
 
 }  // namespace farsolve::node

@@ -16,7 +16,7 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
                                Records& records, const pb::Job& job, Bytes& wan_bytes);
 
 // While its worker is the coordinator: takes every provisional job to its acknowledgement, whether or not its
-// client is still there. It asks for parts that are lost, and frees the id if none come.
+// client is still there. It asks for parts that are lost, and makes the job an upload again if none come.
 class Acknowledger {
  public:
   Acknowledger(Runtime& runtime, Rpc& rpc, control::JobTable& table, control::Membership& members,

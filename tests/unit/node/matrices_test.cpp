@@ -61,9 +61,20 @@ class Matrices : public testing::Test {
       });
     };
     cluster.at("a1", send).value();
-    const pb::StoredMatrix patched = cluster.commit("a1", system)->matrix();
+    // The reply may come only after the acknowledgement, which `after_commit` has to precede.
+    Result<pb::Job> committed = pb::Job();
+    Scope commit;
+    commit.spawn([&] { committed = cluster.commit("a1", system); });
+    pb::Job job;
+    while (after_commit && committed && job.state() == pb::UPLOADING) {
+      sleep_for(Seconds(0.002));
+      job = cluster.at("a1", [&](Worker& w) { return w.table().peek(id); }).value();
+    }
+    if (!after_commit || !committed) commit.join(), job = committed.value();
+    const pb::StoredMatrix patched = job.matrix();
     bucket = patch_bucket(patched, patched.patched().patches().rbegin()->number());
     if (after_commit) after_commit(system);
+    commit.join();
     cluster.result("a1", id).value();
     EXPECT_TRUE(eventually([&] { return status(id).is_acknowledged(); }));
   }

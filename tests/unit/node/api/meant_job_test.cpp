@@ -1,7 +1,5 @@
 // Requests that name only an id, where that has come to stand for another job.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/jobs/provisional.hpp"
 #include "tests/unit/node/api/operated_cluster.hpp"
 
@@ -30,7 +28,7 @@ class MeantJob : public OperatedCluster {
     return job;
   }
 
-  void commit_and_lose(System system) {
+  void commit_on_one_copy(System system, bool loses_it) {
     const std::string& id = system.submission.job_id;
     system.submission.rereadable = true;
     const auto commit = [&](Worker& worker) {
@@ -38,7 +36,8 @@ class MeantJob : public OperatedCluster {
       for (const Part& part : system.parts) worker.uploads().put_matrix_part(part).value();
       worker.uploads().put_rhs_part(system.rhs).value();
       ASSERT_TRUE(worker.uploads().commit(system.submission)->has_provisional());
-      worker.table().update(id, [](pb::Job& job) { return control::unbind(job), Status(); }).value();
+      if (loses_it)
+        worker.table().update(id, [](pb::Job& job) { return control::unbind(job), Status(); }).value();
     };
     cluster.at("a1", [&](Worker& worker) { return capture([&] { commit(worker); }); }).value();
   }
@@ -61,29 +60,35 @@ TEST_F(MeantJob, ALateCopyOfARequestThatFoundNoJobEndsNoLaterOne) {
   });
 }
 
-// A known issue: only the voters know that the first copy found no job.
-TEST_F(MeantJob, IsExpectedToFailForALateCopyThatOutlivesTheVoters) {
+TEST_F(MeantJob, ALateCopyThatOutlivesTheVotersEndsNoLaterJob) {
   run([&] {
     EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::not_found);
-    cluster.etcd.rebuild();
-    sleep_for(Seconds(120));
-    cluster.upload("a1", System("job", 20, 1)).value();
-    const std::optional<Code> refusal = refusal_of("DELETE", "/v1/jobs/job");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, Code::conflict), "refusal");
+    for (int i = 0; i < 2; ++i) cluster.etcd.rebuild(), sleep_for(Seconds(120));
+    for (const char* id : {"job", "other"}) cluster.upload("a1", System(id, 20, 1)).value();
+    EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::conflict);
+    EXPECT_FALSE(refusal_of("DELETE", "/v1/jobs/other"));
   });
 }
 
-TEST_F(MeantJob, AnIdThatHasHadTwoInputsGivesItsResultOnlyToWhoeverNamesOne) {
+TEST_F(MeantJob, AnIdWhoseInputIsLostAfterItsCommitTakesThatInputAndNoOther) {
   cluster.settings.defer_parity_from_n = 0;
+  cluster.settings.upload_expiry_s = 60;
   run([&] {
-    commit_and_lose(System("taken", 64, 1));
-    const pb::Job job = solve(System("taken", 64, 2));
-    EXPECT_EQ(refusal_of("GET", "/v1/jobs/taken/result"), Code::conflict);
-    EXPECT_FALSE(refusal_of("GET", "/v1/jobs/taken/result?input=" + to_hex(job.input_digest())));
-
-    commit_and_lose(System("repeated", 64, 1));
-    solve(System("repeated", 64, 1));
-    EXPECT_FALSE(refusal_of("GET", "/v1/jobs/repeated/result"));
+    for (const std::string id : {"open", "expired", "forgotten"}) {
+      commit_on_one_copy(System(id, 64, 1), id != "forgotten");
+      if (id == "forgotten") cluster.etcd.rebuild();
+      if (id != "open") {
+        sleep_for(Seconds(200));
+        EXPECT_EQ(refusal_of("GET", "/v1/jobs/" + id), Code::not_found) << id;
+      }
+      const System other(id, 64, 2);
+      cluster.upload("a1", other).value();
+      const auto refused = cluster.commit("a1", other);
+      ASSERT_FALSE(refused) << id;
+      EXPECT_EQ(refused.error().code, Code::conflict);
+      solve(System(id, 64, 1));
+      EXPECT_FALSE(refusal_of("GET", "/v1/jobs/" + id + "/result"));
+    }
   });
 }
 

@@ -256,7 +256,10 @@ TEST_F(Runs, AWorkerThatWakesLateErasesNothingOfTheJobThatHasTheIdByThen) {
     const auto unbind = [](pb::Job& job) { return control::unbind(job), Status(); };
     cluster.at("b1", [&](Worker& w) { return w.table().update("job", unbind); }).value();
     cluster.upload("b1", own).value();
-    const pb::Job job = cluster.commit("b1", own).value();
+    EXPECT_EQ(cluster.commit("b1", own).error().code, Code::conflict);
+    other.submission.rereadable = false;
+    cluster.upload("b1", other).value();
+    const pb::Job job = cluster.commit("b1", other).value();
     ASSERT_FALSE(job.has_provisional());
 
     cluster.world.node("a1").resume();
