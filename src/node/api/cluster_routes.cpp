@@ -36,6 +36,16 @@ void check_layout_without(const std::string& name, const std::vector<Member>& wo
       name));
 }
 
+// The same for several workers at once.
+void check_layout_after_giving_up(const SiteSizes& before, const SiteSizes& after) {
+  if (const Status fits = check_sites(after); before.size() > 2 && check_sites(before) && !fits)
+    throw Failure(error(Code::conflict, "without those workers, {}", fits.error().message));
+  if (before.size() < 2 || after.size() > 1) return;
+  throw Failure(error(Code::conflict,
+                      "data must be at two sites, and without those the workers would not be; add one at "
+                      "another site first"));
+}
+
 // Throws Failure unless all that this worker held is known to be elsewhere.
 void check_nothing_goes_with(const Member& leaver, const std::vector<Member>& workers, Worker& worker) {
   const std::vector<std::string> joining = worker.members().joining();
@@ -193,10 +203,9 @@ HttpReply Api::recover(const HttpRequest& request) {
   // While the voters wait, nothing else gets the cluster going again.
   if (!quorum.recovering && !orders.without.empty()) {
     std::vector<Member> workers = worker_.members().member_snapshot()->workers;
-    const bool takes_jobs = check_may_take_jobs(site_sizes(workers)).ok();
+    const SiteSizes before = site_sizes(workers);
     std::erase_if(workers, [&](const Member& one) { return !one.live && orders.without.contains(one.name); });
-    if (const Status then = check_may_take_jobs(site_sizes(workers)); takes_jobs && !then)
-      throw Failure(error(Code::conflict, "without those workers, {}", then.error().message));
+    check_layout_after_giving_up(before, site_sizes(workers));
   }
   request.check_client_waits();
   std::vector<Conflict> conflicts;

@@ -334,6 +334,17 @@ TEST_F(Leaving, ByRemovalKeepsTwoSites) {
   });
 }
 
+TEST_F(Leaving, ByRecoverLeavesNeitherOneSiteNorTwoUnevenOnes) {
+  run([&] {
+    take_down({"b1", "b2", "c1", "c2", "d1", "d2"});
+    EXPECT_THAT(refusal_of("POST", "/v1/recovery?without=b2,c1,c2,d1,d2"), HasSubstr("too many"));
+    EXPECT_THAT(refusal_of("POST", "/v1/recovery?without=b1,b2,c1,c2,d1,d2"), HasSubstr("two sites"));
+    for (const char* name : {"b1", "b2"}) cluster.world.node(name).restart();
+    sleep_for(Seconds(20));
+    send("POST", "/v1/recovery?without=c1,c2,d1,d2");
+  });
+}
+
 class LeavingSitesOfFour : public Leaving {
  protected:
   LeavingSitesOfFour() : Leaving(4) {}
