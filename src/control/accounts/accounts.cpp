@@ -173,6 +173,7 @@ std::map<std::string, pb::Accounts> Accounts::copies_of(const std::function<bool
 }
 
 std::optional<Caller> Accounts::recognise_without_generation(std::string_view token) {
+  hear_of_revocations();
   const auto turn = comparing_.acquire();
   if (!compared_at_ || now() - *compared_at_ > kTimeoutWithWorker) {
     latest_of_all_ = accounts_;
@@ -198,6 +199,14 @@ void Accounts::hear_of_revocations() {
   if (!listed) return;
   unlisted_revocations_ |= retire_too(accounts_, listed.value());
   callers_ = callers_in(accounts_);
+  // This disk may be of a history that was left, whose tokens no admin can see or revoke.
+  if (!members_.history().check_may_join()) {
+    pb::Accounts theirs = listed.value();
+    add_founder(theirs, founding_token_);
+    const std::map<Digest, Caller> known = callers_in(theirs);
+    std::erase_if(callers_, [&](const auto& caller) { return !known.contains(caller.first); });
+    for (auto& [digest, caller] : callers_) caller = known.at(digest);
+  }
   if (listed->version() <= accounts_.version()) return;
   for (const auto& [digest, caller] : callers_in(listed.value())) {
     if (caller.suspended) callers_[digest] = caller;
@@ -306,7 +315,7 @@ void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit,
     const Entry entry = etcd_.commit({.reads = {{KeyRange::only(kAccountsKey)}}}).value().single(0);
     const auto listed = decode<pb::Accounts>(entry);
     adopt(listed);
-    read_in_ = generation;
+    if (std::exchange(read_in_, generation) != generation) callers_ = callers_in(accounts_);
     pb::Accounts draft = accounts_;
     edit(draft);
     pb::Accounts completed = listed;

@@ -7,11 +7,32 @@
 namespace farsolve::control {
 namespace {
 
+// For each worker, the foundings that have done without one of its disks, in order.
+using UnreadDisks = std::map<std::string, std::vector<Ballot>>;
+
+// A name may have had several disks, and an import reads only one. Takes those off the list, and returns the
+// workers of the ones that the doubt is about.
+Names strike_imported_disks(UnreadDisks& unread, const Survey& survey, const Names& imports) {
+  const pb::Root& root = survey.latest.root();
+  Names heard;
+  for (const std::string& name : imports) {
+    const pb::Standing& disk = survey.answers.at(name).standing();
+    const Ballot last = disk.joined() != 0 ? disk.joined() : last_of(disk.root().line());
+    std::vector<Ballot>& foundings = unread[name];
+    const auto own = std::ranges::upper_bound(foundings, descends_from(root.line(), last) ? last : 0);
+    if (!has_past(disk) || own == foundings.end()) continue;
+    if (foundings.end() - own <= std::ranges::count(root.doubt().unheard(), name)) heard.insert(name);
+    foundings.erase(own);
+  }
+  return heard;
+}
+
 std::optional<pb::Doubt> next_doubt(pb::Doubt doubt, Ballot generation, const FoundingPlan& plan,
                                     const Orders& orders, const Names& imported) {
-  Names unheard(doubt.unheard().begin(), doubt.unheard().end());
-  std::erase_if(unheard, [&](const std::string& name) { return imported.contains(name); });
-  if (!imported.empty() && std::ssize(unheard) <= doubt.harmless()) doubt.Clear(), unheard.clear();
+  std::multiset<std::string> unheard(doubt.unheard().begin(), doubt.unheard().end());  // once for each disk
+  for (const std::string& name : imported) unheard.extract(name);
+  if (!imported.empty() && std::ssize(Names(unheard.begin(), unheard.end())) <= doubt.harmless())
+    doubt.Clear(), unheard.clear();
   if (plan.unheard) {
     doubt.set_harmless(doubt.since() == 0 ? plan.most_lost : std::min(doubt.harmless(), plan.most_lost));
     doubt.set_since(generation);
@@ -67,21 +88,27 @@ bool was_founded_by_the_removed(const pb::Root& root, const std::string& worker,
 void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, const FoundingPlan& plan,
                       const Orders& orders) {
   const pb::Root& earlier = survey.latest.root();
-  Names imported = orders.imports;
-  std::erase_if(imported, [&](const auto& name) { return is_blank(survey.answers.at(name).standing()); });
+  UnreadDisks unread;
+  for (const pb::UnreadDisk& disk : earlier.unread_disks()) unread[disk.worker()].push_back(disk.before());
+  const Names imported = strike_imported_disks(unread, survey, orders.imports);
   if (const auto doubt = next_doubt(earlier.doubt(), generation, plan, orders, imported))
     *root.mutable_doubt() = *doubt;
 
   note_absences(root, earlier, plan);
-  std::map<std::string, Ballot> unread;
-  for (const pb::UnreadDisk& disk : earlier.unread_disks()) {
-    if (!imported.contains(disk.worker())) unread[disk.worker()] = disk.before();
+  for (const std::string& name : plan.unread) unread[name].push_back(generation);
+  for (const auto& [name, foundings] : unread) {
+    for (const Ballot before : foundings) {
+      pb::UnreadDisk& disk = *root.add_unread_disks();
+      disk.set_worker(name), disk.set_before(before);
+    }
   }
-  for (const std::string& name : plan.unread) unread[name] = generation;
-  for (const auto& [name, before] : unread) {
-    pb::UnreadDisk& disk = *root.add_unread_disks();
-    disk.set_worker(name), disk.set_before(before);
-  }
+}
+
+bool was_left_out_by_mistake(const pb::Root& root, const std::string& worker, const pb::Standing& disk) {
+  const bool was_ordered =
+      !root.doubt().ordered_by().empty() && std::ranges::count(root.doubt().unheard(), worker) > 0;
+  return !was_ordered && disk.has_root() && descends_from(root.line(), disk.joined()) &&
+         was_founded_by_the_removed(root, worker, disk);
 }
 
 bool has_missed_a_founding(const pb::Root& root, const std::string& worker, const pb::Standing& disk) {

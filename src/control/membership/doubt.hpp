@@ -11,6 +11,7 @@
 // 2. Later roots keep the doubt until so many of those disks are imported that the rest are a minority.
 // 3. Such a disk joins no later generation but by an import, even if its worker has had another since.
 // 4. Nor does a disk whose roster shows that workers who had been removed have founded without the members.
+//    No operator has chosen that, so such disks order their own import.
 namespace farsolve::control {
 
 // Fills in all of that, with items that are yet to be sorted, for the root of a new generation.
@@ -19,6 +20,8 @@ void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, c
 
 // Whether that worker's disk may have confirmed records that the root knows nothing of.
 bool is_unread_by(const pb::Root& root, const std::string& worker, const pb::Standing& disk);
+// See invariant 4.
+bool was_left_out_by_mistake(const pb::Root& root, const std::string& worker, const pb::Standing& disk);
 // If so, is_unread_by() needs the disk's roster.
 bool has_missed_a_founding(const pb::Root& root, const std::string& worker, const pb::Standing& disk);
 

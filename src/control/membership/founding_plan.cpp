@@ -75,6 +75,17 @@ Roster with_recent_members(Roster roster) {
   return roster;
 }
 
+// A worker is removed while it is down, so its disk tells only of its drain. Without the voters' word, the
+// unheard may have gone on by themselves wherever they are enough without those.
+bool may_have_gone_on_without(const Names& heard, Roster roster, const Survey& survey) {
+  bool any = false;
+  for (auto& [name, record] : roster) {
+    if (record.draining() && heard.contains(name)) record.set_removed(true), any = true;
+  }
+  const Electorate staying(roster);
+  return any && !survey.hints_are_current && staying.check_can_confirm(staying.all_but(heard));
+}
+
 // The root may lack their records. So they come back only by an import, which reads those.
 void give_up_recent_members(Roster& roster) {
   for (auto& [name, record] : roster) {
@@ -158,7 +169,8 @@ void find_the_unheard(const Survey& survey, const Roster& earlier, bool may_have
   Names heard = plan.witnesses;
   std::erase_if(heard, [&](const auto& name) { return is_blank(survey.answers.at(name).standing()); });
   const Electorate recent(with_recent_members(earlier));
-  const bool are_enough = recent.can_found(heard) && Electorate(earlier).can_found(heard);
+  const bool are_enough = recent.can_found(heard) && Electorate(earlier).can_found(heard) &&
+                          !may_have_gone_on_without(heard, earlier, survey);
   const bool are_all_there = recent.all_but(plan.witnesses).empty() && plan.emptied.empty();
   if (!may_have_forgotten && (are_enough || are_all_there)) return;
   plan.unheard = plan.unread = recent.all_but(heard);
@@ -254,8 +266,9 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
   // Once every worker has answered or is given up, there is nobody left to wait for.
   const bool may_miss_records = !Electorate(with_recent_members(earlier)).can_found(plan.intact);
   if (may_miss_records) give_up_recent_members(plan.roster);
-  plan.needs_all_intact =
-      may_miss_records || !Electorate(earlier).can_found(plan.intact) || voters_know_another_history(survey);
+  plan.needs_all_intact = may_miss_records || !Electorate(earlier).can_found(plan.intact) ||
+                          voters_know_another_history(survey) ||
+                          may_have_gone_on_without(plan.intact, earlier, survey);
   plan.electors = plan.needs_all_intact ? plan.roster : earlier;
   if (plan.needs_all_intact && !plan.absent.empty())
     return must_wait(fmt::format("no word from {}", fmt::join(plan.absent, ", ")));

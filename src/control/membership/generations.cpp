@@ -139,6 +139,7 @@ void Generations::join(const Entry& entry, ClusterId cluster) {
       probe("control.disk_refused");
       list_as_given_up(etcd, self_);
       refused_by_ = fence.ballot;
+      is_left_out_ = was_left_out_by_mistake(root, self_.name, own);
       return;
     }
     if (own.promise() <= fence.ballot) take_root(root, saved_roster(roster, revision));
@@ -193,6 +194,25 @@ Status Generations::check_may_join() {
       "the cluster has gone on without its disk. Run `farsolve recover --import {}` to take in the jobs "
       "that it holds, or start it with an empty data folder",
       self_.name);
+}
+
+Names Generations::returned_members() {
+  const Roster roster = roster_in(file_.get().roster());
+  const Electorate electorate(roster);
+  const Names members = electorate.all_but({});
+  const WorkerRows listed = rows_in(etcd_.peek({{kWorkers.all()}})->reads[0]);
+  Names returned, present = live_among(listed);
+  Scope calls;
+  for (const std::string& name : members) {
+    if (!listed.contains(name) || !listed.at(name).record.given_up()) continue;
+    calls.spawn([&] {
+      const auto reply = rpc_.call<pb::StandingShown>(listed.at(name).record.address(), pb::ShowStanding(),
+                                                      kTimeoutWithWorker);
+      if (reply && reply->message.name() == name) returned.insert(name), present.insert(name);
+    });
+  }
+  calls.join();
+  return electorate.can_found(present) ? returned : Names();
 }
 
 void Generations::take_root(const pb::Root& root, const pb::Roster& roster) {

@@ -220,8 +220,8 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
     records_.secure(plan.job).value();
     refuse_if_spent(plan.job);
-    if (sender.was_admitted && plan.job.state() == pb::UPLOADING && !plan.job.shared_with().empty() &&
-        (!earlier || earlier->uploads().empty()))
+    if (sender.was_admitted && plan.job.state() == pb::UPLOADING &&
+        !control::readers_on_record(plan.job, plan.job).empty() && (!earlier || earlier->uploads().empty()))
       secure_readers(id);
     if (plan.job.state() != pb::UPLOADING && !sender.model) {
       const bool may_be_its_patch =
@@ -355,8 +355,9 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& la
       control::turn_to(job, fmt::format("{}{:x}", kOnlyAdmitted, this_runtime().random()));
     return;
   }
-  const control::Users waiting =
-      is_only_admitted && sender.was_admitted ? job.shared_with() : control::Users();
+  const bool takes_readers = is_only_admitted && sender.was_admitted;
+  const control::Users waiting = takes_readers ? job.shared_with() : control::Users();
+  const std::string admission = job.subject();
   open_upload(job, sender.run, parts, sender.rereadable, [&](pb::Upload& upload) {
     set_origin(upload, {sender.origin, job.matrix_of(), sender.model});
     // Only in an issued run is an earlier sender known to be of the same attempt.
@@ -374,6 +375,9 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& la
                   [](pb::Upload& upload) { upload.set_opening(this_runtime().random() | 1); });
   }
   for (const std::string& user : waiting) control::add_reader(job, user);
+  for (pb::Readers& suspended : *job.mutable_suspended_readers()) {
+    if (takes_readers && suspended.subject() == admission) suspended.set_subject(job.subject());
+  }
 }
 
 pb::Job Uploads::lender(const std::string& owner, const Shape& shape, bool was_confirmed) {

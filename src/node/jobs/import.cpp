@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "control/etcd/keys.hpp"
 #include "control/jobs/readers.hpp"
 #include "core/api/job_id.hpp"
 #include "core/probe.hpp"
@@ -41,6 +42,13 @@ bool only_adds_to(const pb::Job& own, const pb::Job& imported) {
   const bool takes_nothing =
       imported.state() == pb::QUEUED || imported.state() == pb::SOLVED || imported.state() == own.state();
   return takes_nothing && is_same_job(own, imported) && continues(imported, own);
+}
+
+std::vector<store::BlockId> blocks_of(const pb::Blob& blob) {
+  std::vector<store::BlockId> blocks;
+  for (const Digest& digest : blob.digests())
+    blocks.push_back({blob.bucket(), blob.first_index() + std::ssize(blocks), digest});
+  return blocks;
 }
 
 // The same at every import.
@@ -83,7 +91,8 @@ void merge_pin(pb::Job& shares, const pb::Job& job, const pb::Pin& imported) {
 
 void Import::admit(std::vector<StoredRecord> unheard, const pb::Job* listed,
                    std::vector<StoredRecord>& counted) {
-  const auto job = admit_jobs(unheard, listed, counted);
+  auto job = admit_jobs(unheard, listed, counted);
+  if (!job && listed) job = *listed;  // an open upload has readers too
   if (job && job->state() != pb::DELETED) admit_shares(unheard, *job, counted);
 }
 
@@ -98,7 +107,7 @@ std::optional<pb::Job> Import::admit_jobs(std::span<StoredRecord> unheard, const
   const bool has_new_owner = reused_names_.contains(owner_of(id));
   std::vector<pb::Job> rivals;
   for (const pb::Job& imported : ends_of_chains(unheard)) {
-    if (own && continues(*own, imported)) continue;
+    if ((own && continues(*own, imported)) || is_void(imported, unheard, own)) continue;
     if (own ? only_adds_to(*own, imported) : !has_new_owner) {
       std::ranges::copy_if(unheard, std::back_inserter(counted), [&](const StoredRecord& record) {
         return !is_of_shares(record) && continues(imported, record.job);
@@ -114,6 +123,45 @@ std::optional<pb::Job> Import::admit_jobs(std::span<StoredRecord> unheard, const
   if (!rivals.empty())
     conflicts_.push_back({own.value_or(pb::Job()), std::move(rivals)}), conflicts_.back().kept.set_id(id);
   return own;
+}
+
+// The records that no root lists include those that were written too late, of which no client has heard, and
+// whose data the cluster has collected since. One whose data is gone counts only on an imported disk, and
+// never takes the place of a job that can still be solved.
+bool Import::is_void(const pb::Job& job, std::span<const StoredRecord> unheard,
+                     const std::optional<pb::Job>& own) {
+  const auto is_brought = [&](const StoredRecord& record) {
+    const auto& holders = record.block.holders;  // none if it is only in pieces
+    const auto is_imported = [&](const std::string& name) { return inheritance_.imports.contains(name); };
+    return !is_of_shares(record) && continues(job, record.job) &&
+           (holders.empty() || std::ranges::any_of(holders, is_imported));
+  };
+  const bool is_solved = job.state() == pb::SOLVED;
+  if (std::ranges::any_of(unheard, is_brought) &&
+      !(is_solved && own && !control::has_ended(own->state()) && only_adds_to(*own, job)))
+    return false;
+  if (!is_solved && control::has_ended(job.state())) return true;
+  const pb::Blob& data = is_solved ? job.result() : job.rhs();
+  return !is_readable(data);
+}
+
+bool Import::is_readable(const pb::Blob& blob) {
+  if (!parse_bucket_name(blob.bucket())) return false;
+  const auto found = store_.quorum_inventory(blob.bucket(), inheritance_.witnesses).value();
+  return std::ranges::all_of(blocks_of(blob), [&](const store::BlockId& block) {
+    return std::ranges::count(found, block, &store::Holding::id) > 0;
+  });
+}
+
+// The coordinator's next look finds out whether the imported disks have their parts.
+void Import::doubt_lost_matrices() {
+  for (auto [id, matrix] : control::MatrixTable(inheritance_.etcd).list()) {
+    if (!matrix.record || matrix.record->state() != pb::Matrix::LOST) continue;
+    matrix.record->set_state(pb::Matrix::WHOLE), matrix.record->set_unreadable(true);
+    matrix.record->set_durability(pb::ONE_COPY), matrix.record->clear_erased_by();
+    matrix.record->set_home_copies_erased(true);
+    inheritance_.etcd.commit({.puts = {{control::record_key(id), control::encode(*matrix.record)}}}).value();
+  }
 }
 
 // The two sides have parted at the last record before theirs that the cluster knows. Whoever was a reader
@@ -168,8 +216,13 @@ void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& 
   for (const StoredRecord& record : theirs) {
     const StoredRecord* common = latest_before(record.stamp.revision(), known, job);
     for (const std::string& reader : control::readers_on_record(merged, job)) {
-      if (ours ? names(common, reader) && !names(&record, reader) && !was_given_again(reader)
-               : !control::has_reader(job, reader))
+      // The job's subject may have changed since, and have taken its readers along.
+      const bool has_ended =
+          common && (names(common, reader) ? !names(&record, reader)
+                                           : control::has_reader(common->job, reader) &&
+                                                 !control::has_reader(record.job, reader) &&
+                                                 std::ranges::count(job.shared_with(), reader) == 0);
+      if (ours ? has_ended && !was_given_again(reader) : !control::has_reader(job, reader))
         control::remove_reader(merged, reader);
     }
     keep_as_superseded(store_, record, inheritance_.generation).value();
@@ -221,13 +274,8 @@ std::optional<pb::Job> Import::copy_of(pb::Job rival, const std::string& id) {
 
 bool Import::copy_to(const std::string& id, pb::Blob& blob) {
   const auto name = parse_bucket_name(blob.bucket());
-  if (!name) return false;
-  const auto found = store_.quorum_inventory(blob.bucket(), inheritance_.witnesses).value();
-  std::vector<store::BlockId> blocks;
-  for (const Digest& digest : blob.digests()) {
-    blocks.push_back({blob.bucket(), blob.first_index() + std::ssize(blocks), digest});
-    if (std::ranges::count(found, blocks.back(), &store::Holding::id) == 0) return false;
-  }
+  if (!name || !is_readable(blob)) return false;
+  const std::vector<store::BlockId> blocks = blocks_of(blob);
   blob.set_bucket(bucket_name(name->kind, id, name->upload));
   for_each_index(std::ssize(blocks), kBlocksAtOnce, [&](Index i) {
     store_.put({blob.bucket(), blocks[i].index, blocks[i].digest}, store_.get(blocks[i]).value()).value();

@@ -33,12 +33,15 @@ class Import {
   void admit(std::vector<StoredRecord> unheard, const pb::Job* listed, std::vector<StoredRecord>& counted);
   // Once every id has been read. Returns the records of the new ids.
   std::vector<StoredRecord> set_rivals_aside();
+  void doubt_lost_matrices();
 
  private:
   std::optional<pb::Job> admit_jobs(std::span<StoredRecord> unheard, const pb::Job* listed,
                                     std::vector<StoredRecord>& counted);
   void admit_shares(std::span<const StoredRecord> unheard, const pb::Job& job,
                     std::vector<StoredRecord>& counted);
+  bool is_void(const pb::Job& job, std::span<const StoredRecord> unheard, const std::optional<pb::Job>& own);
+  bool is_readable(const pb::Blob& blob);
   std::optional<pb::Job> copy_of(pb::Job rival, const std::string& id);
   bool copy_to(const std::string& id, pb::Blob& blob);
   bool is_taken(const std::string& id);

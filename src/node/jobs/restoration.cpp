@@ -72,6 +72,7 @@ class Restorer {
     check_table(table_, listed_);
     if (is_in_doubt(control::last_of(inheritance_.line))) suspend_listed_shares();
     side_by_side([&] { read_all_records(); }, [&] { restore_lasting_keys(store_, inheritance_); });
+    if (!inheritance_.imports.empty()) import_.doubt_lost_matrices();
     for (StoredRecord& record : import_.set_rivals_aside()) enter(record, nullptr);
     std::ranges::sort(
         jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });

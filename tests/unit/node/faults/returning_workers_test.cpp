@@ -1,0 +1,229 @@
+// Recoveries that begin without the workers that know most, and what happens when those return.
+#include <gtest/gtest-spi.h>
+
+#include "control/jobs/matrix_use.hpp"
+#include "tests/unit/node/faults/histories.hpp"
+
+namespace farsolve::node::histories {
+namespace {
+
+class ReturningWorkers : public Histories {
+ protected:
+  // Returns the x of a job that only the few know.
+  std::string start_removed_workers_first() {
+    sleep_for(kUntilAllIsQuiet), stop(most);
+    for (const std::string& name : most)
+      ask([&](Worker& worker) { return worker.members().remove(name); }).value();
+    const std::string x = solve("dam", 1);
+    stop(few), cluster.etcd.roll_back(empty), start(most), sleep_for(kTimeToCollect), via = "a2";
+    return x;
+  }
+
+  Code refusal_of_status(const std::string& id) {
+    return cluster.once_at(via, [&](Worker& worker) { return worker.table().get(id); }).error().code;
+  }
+
+  // Returns whether his token may then order a recovery.
+  bool revoke_an_admin_unheard(bool voters_remember) {
+    for (const std::string name : {"admin", "dan"}) {
+      add_user(name, name + "'s").value();
+      change([&](pb::Accounts& accounts) { control::set_admin(accounts, name, true); }).value();
+    }
+    sleep_for(kUntilAllIsQuiet), leave_the_few_behind();
+    change([](pb::Accounts& accounts) { control::remove_user(accounts, "dan"); }).value();
+    stop(most), cluster.etcd.roll_back(voters_remember ? cluster.etcd.snapshot() : empty), start(few);
+    const auto may_recover = [&](const std::string& secret) {
+      const auto ask_for_it = [&](Worker& worker) {
+        return worker.accounts().authenticate(token_of(secret), control::Accounts::Purpose::recovery);
+      };
+      return cluster.once_at("a1", ask_for_it).ok();
+    };
+    EXPECT_TRUE(may_recover("admin's"));
+    return may_recover("dan's");
+  }
+
+  bool is_stored(const std::string& id) {
+    const auto look = [&](Worker& worker) {
+      return capture([&] {
+        const control::Tenure tenure = control::tenure_of(worker.table().matrices().get(id), cluster.settings,
+                                                          control::time_for_expiry_s());
+        return tenure.stored && !tenure.unreadable;
+      });
+    };
+    return ask(look).value();
+  }
+};
+
+TEST_P(ReturningWorkers, ThatWereDrainedAndRemovedWaitForTheMembers) {
+  cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet);
+    for (const std::string& name : most)
+      ask([&](Worker& worker) { return worker.members().set_draining(name, true); }).value();
+    const std::string x = start_removed_workers_first();
+    EXPECT_EQ(refusal_of_status("dam"), Code::unavailable);
+    start(few), sleep_for(kUntilAllIsQuiet);
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
+TEST_P(ReturningWorkers, OfWhichOneIsDrainingDoWithoutAMinority) {
+  cluster.run([&] {
+    const std::string x = solve("dam", 1);
+    ask([&](Worker& worker) { return worker.members().set_draining("d2", true); }).value();
+    sleep_for(kUntilAllIsQuiet), stop(all), cluster.etcd.roll_back(empty), start(most), via = "a2";
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
+TEST_P(ReturningWorkers, ThatRemovedOnesHaveLeftOutBringTheirJobsWithNoOperator) {
+  cluster.run([&] {
+    const std::string x = start_removed_workers_first(), other_x = solve("other", 2);
+    for (const std::string& name : few)
+      start({name}), sleep_for(GetParam() % 2 ? kTimeToCollect : Seconds(0));
+    sleep_for(3 * kUntilAllIsQuiet);
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      ASSERT_TRUE(listed("dam"));
+      for (const std::string& name : all) EXPECT_EQ(cluster.result(name, "dam").value(), x);
+      EXPECT_EQ(x_of("other"), other_x);
+    }
+  });
+}
+
+// A known issue: their disks are those of a majority whose minority has gone with the voters.
+TEST_P(ReturningWorkers, IsExpectedToFailToWaitIfTheyWereRemovedWithoutADrain) {
+  cluster.run([&] {
+    start_removed_workers_first();
+    const Code refusal = refusal_of_status("dam");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, Code::unavailable), "refusal");
+  });
+}
+
+TEST_P(ReturningWorkers, TakeNoOrdersFromAnAdminWhomTheVotersKnowAsRevoked) {
+  cluster.run([&] { EXPECT_FALSE(revoke_an_admin_unheard(true)); });
+}
+
+// A known issue: no disk that is left tells that token from a sound one.
+TEST_P(ReturningWorkers, IsExpectedToFailToRefuseAnAdminWhomOnlyTheAbsentKnowAsRevoked) {
+  cluster.run([&] {
+    const bool may_recover = revoke_an_admin_unheard(false);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(may_recover), "may_recover");
+  });
+}
+
+TEST_P(ReturningWorkers, OnReplacementDisksReviveNoTokenByTheirImport) {
+  cluster.settings.founding_workers = 5;
+  cluster.run([&] {
+    revoke_an_admin_unheard(false), each(most, &world::Node::wipe), go_on_with_the_few();
+    start(most), sleep_for(kTimeToCollect);
+    const Names away = GetParam() % 2 ? Names{"a2", "b2"} : most;
+    if (away == most) {
+      go_on_with_the_few();
+    } else {
+      stop(away);
+      ask([](Worker& worker) { return worker.records().recover({.without = {"a2", "b2"}}); }).value();
+    }
+    import(away);
+    const auto sign_in = [](Worker& worker) { return worker.accounts().authenticate(token_of("dan's")); };
+    const auto caller = cluster.once_at(via, sign_in);
+    ASSERT_FALSE(caller);
+    EXPECT_THAT(caller.error().message, HasSubstr("suspended"));
+  });
+}
+
+TEST_P(ReturningWorkers, ThatAreKeptOutAdmitNoTokenThatTheClusterDoesNotKnow) {
+  cluster.run([&] {
+    add_user("admin", "admin's").value(), sleep_for(kUntilAllIsQuiet), leave_the_few_behind();
+    add_user("ghost", "ghost's").value(), go_on_with_the_few(), start(most);
+    for (const std::string user : {"admin", "ghost"}) {
+      const auto sign_in = [&](Worker& worker) {
+        return worker.accounts().authenticate(token_of(user + "'s"));
+      };
+      EXPECT_EQ(cluster.once_at("a2", sign_in).ok(), user == "admin") << user;
+    }
+  });
+}
+
+TEST_P(ReturningWorkers, BringBackACacheThatWasLostWithThem) {
+  cluster.run([&] {
+    const std::string x = solve("dam", 1);
+    sleep_for(kUntilAllIsQuiet), leave_the_few_behind();
+    solve("later", 1), sleep_for(kUntilAllIsQuiet), stop(most), start(few), via = "a1";
+    ask([&](Worker& worker) {
+      return worker.records().recover({.without = {most.begin(), most.end()}});
+    }).value();
+    sleep_for(kTimeToCollect);
+    ASSERT_FALSE(is_stored("later"));
+    import(most), sleep_for(kTimeToCollect);
+    ASSERT_TRUE(is_stored("later"));
+    expect_close(solve_load_case("wind", "later", 1), x);
+  });
+}
+
+TEST_P(ReturningWorkers, MakeNoVoidRecordCountByTheirImport) {
+  cluster.run([&] {
+    solve("dam", 1), stop({"d2"});
+    const auto ended = ask([](Worker& worker) { return Result(worker.members().generation()); }).value();
+    ask([](Worker& worker) { return worker.records().recover({.without = {"d2"}}); }).value();
+    pb::Job late = listed("dam").value();
+    const std::array states{pb::QUEUED, pb::SOLVED, pb::CANCELLED};
+    for (const pb::JobState state : states) {
+      late.set_id(pb::JobState_Name(state)), late.set_state(state), late.set_recorded_state(state);
+      late.mutable_result()->set_bucket(bucket_name("result", late.id()));
+      late.mutable_rhs()->set_bucket(bucket_name("rhs", late.id()));
+      const std::string bytes = record_bytes(late, ended);
+      store::BlockId block = record_on_file(late).value();
+      block.digest = sha256(bytes);
+      ask([&](Worker& worker) { return worker.store().put(block, Buffer::copy_of(bytes)); }).value();
+    }
+    import({"d2"});
+    for (const pb::JobState state : states) EXPECT_FALSE(listed(pb::JobState_Name(state))) << state;
+  });
+}
+
+TEST_P(ReturningWorkers, ResumeNoShareOfAnOpenUploadThatTheyKnowAsEnded) {
+  cluster.run([&] {
+    cluster.upload(via, System("dam", 24, 1)).value();
+    share("dam", "bob"), share("dam", "cat"), sleep_for(kUntilAllIsQuiet);
+    leave_the_few_behind(), share("dam", "bob", false), go_on_with_the_few(), import(most);
+    for (int i = 0; i < 2; ++i, lose_the_voters())
+      EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat"));
+  });
+}
+
+TEST_P(ReturningWorkers, ResumeTheSharesOfAnUploadThatItsAdmittedSenderHasOpenedSince) {
+  cluster.run([&] {
+    const auto open = [&](const Sender& sender) {
+      ask([&](Worker& worker) { return worker.uploads().create("dam", {24}, {}, {}, {}, sender); }).value();
+    };
+    open({.admit_only = true}), share("dam", "bob"), share("dam", "cat"), sleep_for(kUntilAllIsQuiet);
+    leave_the_few_behind(), share("dam", "bob", false), go_on_with_the_few();
+    open({.was_admitted = true}), sleep_for(kUntilAllIsQuiet);
+    EXPECT_THAT(listed("dam")->shared_with(), IsEmpty());
+    import(most);
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat"));
+  });
+}
+
+// A known issue: a worker's standing has room for sixteen.
+TEST_P(ReturningWorkers, IsExpectedToFailToKnowTheReadersAfterSeventeenUnsharesOnFullDisks) {
+  cluster.run([&] {
+    solve("dam", 1), share("dam", "ann");
+    Names readers;
+    while (readers.size() < 17) share("dam", readers.emplace_back(fmt::format("reader{}", readers.size())));
+    const auto try_to = [&](const std::string& reader, bool shared) {
+      return cluster.once_at(via, [&](Worker& worker) { return worker.jobs().share("dam", reader, shared); })
+          .ok();
+    };
+    each(all, [](world::Node& node) { node.drive().set_taken_by_others(node.drive().space().total); });
+    for (int pages = 0; try_to("carl", pages % 2 == 0); ++pages) ASSERT_LT(pages, 100);
+    for (const std::string& reader : readers) try_to(reader, false);
+    stop(all), cluster.etcd.roll_back(empty), start(all);
+    const auto left = listed("dam")->shared_with();
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(left, ElementsAre("ann")), "left");
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReturningWorkers, testing::Range(1, 3));
+
+}  // namespace
+}  // namespace farsolve::node::histories
