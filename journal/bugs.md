@@ -476,3 +476,13 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2458 [Octave's sparse logical b was read as its indices](2458-octaves-sparse-logical-b-was-read-as-its-indices.md)
 - 2459 [One slow clock ended new pins while half of the workers were down](2459-one-slow-clock-ended-new-pins-while-half-of-the-workers-were-down.md)
 - 2460 [b was refused beside a matrix with an unusual name](2460-b-was-refused-beside-a-matrix-with-an-unusual-name.md)
+- 2500 [Removed workers founded without the members](2500-removed-workers-founded-without-the-members.md)
+- 2501 [Keys in etcd had no checksum](2501-keys-in-etcd-had-no-checksum.md)
+- 2502 [A revoked admin could order a recovery](2502-a-revoked-admin-could-order-a-recovery.md)
+- 2503 [A committed id went to other data, and lost voters forgot late requests](2503-a-committed-id-went-to-other-data.md)
+- 2504 [An import made void records count](2504-an-import-made-void-records-count.md)
+- 2505 [A cache stayed lost after an import](2505-a-cache-stayed-lost-after-an-import.md)
+- 2506 [An import resumed an upload's ended share](2506-an-import-resumed-an-uploads-ended-share.md)
+- 2507 [A replacement disk ended the doubt](2507-a-replacement-disk-ended-the-doubt.md)
+- 2508 [A worker that was kept out admitted its own tokens](2508-a-worker-that-was-kept-out-admitted-its-own-tokens.md)
+- 2509 [Giving up workers left one site](2509-giving-up-workers-left-one-site.md)
