@@ -173,7 +173,7 @@ def test_a_handle_that_was_opened_on_a_provisional_job_sends_what_is_lost(
 
 
 @pytest.mark.essential
-def test_an_id_is_bound_by_its_commit_even_if_its_input_is_lost(new_cluster: NewCluster, example: Example) -> None:
+def test_an_id_stays_bound_if_its_input_is_lost(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300})
     system, other = example("dam", N), example("random", N)
     for job_id in "solved", "lost":
