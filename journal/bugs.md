@@ -486,3 +486,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2507 [A replacement disk ended the doubt](2507-a-replacement-disk-ended-the-doubt.md)
 - 2508 [A worker that was kept out admitted its own tokens](2508-a-worker-that-was-kept-out-admitted-its-own-tokens.md)
 - 2509 [Giving up workers left one site](2509-giving-up-workers-left-one-site.md)
+- 2510 [No user could be removed on full disks](2510-no-user-could-be-removed-on-full-disks.md)

@@ -99,7 +99,8 @@ Accounts::Accounts(Runtime& runtime, Rpc& rpc, Disk& disk, Membership& members, 
       started_at_(runtime.now()),
       scope_(runtime) {
   pb::Accounts saved;
-  if (const auto bytes = load_sealed(disk, kFile); !bytes || !saved.ParseFromString(bytes.value()))
+  if (const auto bytes = load_sealed_from_own_room(disk, kFile);
+      !bytes || !saved.ParseFromString(bytes.value()))
     saved.Clear();
   adopt(saved);
   saved_version_ = saved.version();
@@ -301,7 +302,7 @@ Status Accounts::save() {
   const auto turn = saving_.acquire();
   const Index version = accounts_.version();
   if (version == saved_version_) return {};
-  const Status saved = save_sealed(disk_, kFile, accounts_.SerializeAsString());
+  const Status saved = save_sealed_in_own_room(disk_, kFile, accounts_.SerializeAsString());
   if (saved) saved_version_ = version;
   return saved;
 }

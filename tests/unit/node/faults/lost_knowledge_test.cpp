@@ -181,6 +181,17 @@ TEST_P(LostKnowledge, AnUnshareOnFullDisksEndsNoOtherShareAndNoPin) {
   });
 }
 
+TEST_P(LostKnowledge, AUserIsRemovedForGoodOnFullDisks) {
+  cluster.run([&] {
+    for (const std::string& user : users) add_user(user, user + "'s").value();
+    each(all, [](world::Node& node) { node.drive().set_taken_by_others(node.drive().space().total); });
+    for (const char* user : {"ann", "bob"})
+      EXPECT_TRUE(change([&](pb::Accounts& accounts) { control::remove_user(accounts, user); }));
+    stop(all), cluster.etcd.roll_back(empty), start(all);
+    EXPECT_THAT(admitted(), ElementsAre("admin", "cat"));
+  });
+}
+
 TEST_P(LostKnowledge, ADiskThatWasGivenUpCanBeImportedGenerationsLater) {
   cluster.settings.founding_workers = 5;
   cluster.run([&] {
