@@ -42,6 +42,15 @@ Index extra_rhs(const pb::Attempt& attempt, bool first_batch) {
 
 Bytes vector_size(const pb::Job& job) { return job.n() * entry_bytes(job.dtype()); }
 
+// `all` is made with the first, and stays empty if that is.
+template <class T>
+void put_columns(const numeric::Matrix<T>& some, numeric::Matrix<T>& all, Index first, Index columns) {
+  if (first == 0 && some.cols > 0) all = numeric::Matrix<T>::zeros(some.rows, columns);
+  validate(some.cols == 0 || (some.rows == all.rows && first + some.cols <= all.cols),
+           "a pass's slices fit together");
+  for (Index j = 0; j < some.cols; ++j) std::copy_n(some.column(j), some.rows, all.column(first + j));
+}
+
 }  // namespace
 
 Bytes memory_per_rhs(const pb::Job& job, const pb::Attempt& attempt) {
@@ -91,19 +100,41 @@ template <numeric::Entry E>
 void RefinementMemory::keep_within(const Grant& grant, Index columns_per_rhs,
                                    numeric::RemoteSystem<E>& system) {
   system.direction_bytes = grant.direction_bytes;
+  const Index granted = grant.rhs_count * columns_per_rhs + kColumnsBesideBatch;
   const auto await_room =
-      [this, granted = grant.rhs_count * columns_per_rhs + kColumnsBesideBatch,
-       room = std::make_shared<std::optional<Semaphore::Permit>>()](numeric::View<const E> x) {
+      [this, granted, room = std::make_shared<std::optional<Semaphore::Permit>>()](numeric::View<const E> x) {
         if (x.cols <= granted || *room) return;
         probe("solve.made_a_wide_pass");
         room->emplace();  // a call beside this one must not wait for it to end
         *room = wide_passes_.acquire(kVectorsOfWidePass * x.rows * x.cols * Bytes(sizeof(E)));
       };
-  system.multiply = [=, multiply = system.multiply](numeric::View<const E> x, numeric::Summation summation) {
-    return await_room(x), multiply(x, summation);
+  // The readers' working memory has room for a batch, so a wider pass is made in several.
+  const auto most_at_once = [granted](Index rows) {
+    return std::max(granted, kMostBatchBytes / (rows * Bytes(sizeof(E))));
   };
-  if (const auto multiply = system.multiply_adjoint)
-    system.multiply_adjoint = [=](numeric::View<const E> y) { return await_room(y), multiply(y); };
+  system.multiply = [=, multiply = system.multiply](numeric::View<const E> x, numeric::Summation summation) {
+    await_room(x);
+    const Index most = most_at_once(x.rows);
+    if (x.cols <= most) return multiply(x, summation);
+    numeric::Products<E> all;
+    for (Index first = 0; first < x.cols; first += most) {
+      const numeric::Products<E> some = multiply(x.clipped(0, first, x.rows, most), summation);
+      put_columns(some.signed_sum, all.signed_sum, first, x.cols);
+      put_columns(some.absolute_sum, all.absolute_sum, first, x.cols);
+      put_columns(some.remainder, all.remainder, first, x.cols);
+    }
+    return all;
+  };
+  if (!system.multiply_adjoint) return;
+  system.multiply_adjoint = [=, multiply = system.multiply_adjoint](numeric::View<const E> y) {
+    await_room(y);
+    const Index most = most_at_once(y.rows);
+    if (y.cols <= most) return multiply(y);
+    numeric::Matrix<E> all;
+    for (Index first = 0; first < y.cols; first += most)
+      put_columns(multiply(y.clipped(0, first, y.rows, most)), all, first, y.cols);
+    return all;
+  };
 }
 
 template void RefinementMemory::keep_within(const Grant&, Index, numeric::RemoteSystem<double>&);

@@ -97,5 +97,27 @@ TEST_F(Batches, WhoseVerdictsMakeWidePassesTakeTurnsHoweverNarrowTheyAre) {
   });
 }
 
+TEST_F(Batches, GiveTheReadersOfAWidePassNoMoreAtOnceThanOfABatch) {
+  job.set_n(100'000), job.set_rhs_count(1);
+  auto x = numeric::Matrix<double>::zeros(job.n(), 97);
+  for (Index j = 0; j < x.cols; ++j) x(j, j) = double(j + 1);
+  numeric::RemoteSystem<double> identity{};
+  identity.multiply = [](numeric::View<const double> some, numeric::Summation summation) {
+    EXPECT_LE(some.rows * some.cols * Bytes(sizeof(double)), 32 * kMiB);
+    auto sums = numeric::Products<double>::zeros(some.rows, some.cols, summation);
+    for (Index j = 0; j < some.cols; ++j) {
+      for (Index i = 0; i < 97; ++i) sums.signed_sum(i, j) = sums.absolute_sum(i, j) = some(i, j);
+    }
+    return sums;
+  };
+  world.run([&] {
+    memory.keep_within(memory.acquire(job, attempt, 1), 1, identity);
+    const auto sums = std::exchange(identity, {}).multiply(x, numeric::Summation::doubled);
+    ASSERT_EQ(sums.remainder.cols, x.cols);
+    for (Index j = 0; j < x.cols; ++j)
+      EXPECT_EQ(sums.signed_sum(j, j) + sums.absolute_sum(j, j), 2 * x(j, j));
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::job
