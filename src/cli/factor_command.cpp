@@ -37,7 +37,7 @@ void factor(Invocation& invocation, SubmitOptions options) {
   const Json saved = submit();
   options.id = saved.at("id");
   Json job = follow(*cluster, saved.at("id"), "x.npy", saved.at("input_sha256"));
-  const bool can_send = a && a->access() != client::RowSource::Access::once;
+  const bool can_send = model || (a && a->access() != client::RowSource::Access::once);
   if (job.at("state") == "solved")
     job = client::pin_factored(*cluster, job, {options.keep},
                                can_send ? std::function<void()>(submit) : nullptr);

@@ -13,7 +13,7 @@ import pytest
 from common import ROOT, NewCluster, new_id
 
 import farsolve
-from farsolve_lab import Cluster, issued, wait_until
+from farsolve_lab import Cluster, issued, program, wait_until
 
 N = 60
 A = np.random.default_rng(1).standard_normal((N, N)) + 20 * np.eye(N)
@@ -139,3 +139,26 @@ def test_factoring_again_after_the_pins_end_stores_the_matrix_again(cluster: Clu
         assert cluster.status(name)["matrix"]["pinned"]
         with farsolve.lu_attach(name) as lu:
             assert np.allclose(lu.solve(np.load(a).sum(axis=1)), 1)
+
+
+@pytest.mark.parametrize("in_python", [False, True])
+def test_so_does_factoring_a_model_again(cluster: Cluster, scratch: Path, in_python: bool) -> None:
+    name, code, data = new_id(), program().parent / "wayward", scratch / "data"
+    data.write_text(f"{N} real 1 {name}")
+
+    def factor(keep: str) -> None:
+        if in_python:
+            farsolve.Client(cluster.config).lu_factor(farsolve.Model(code, data), id=name, keep=keep)
+        else:
+            cluster.ask("factor", model=code, data=data, id=name, keep=keep)
+
+    factor("3s")
+    cluster.watch(name, lambda job: not job["matrix"]["stored"], every_s=0.5)
+    assert cluster.request("POST", f"/v1/jobs/{name}/pin?keep=none").status == 200  # tells the workers
+    stores = [Path(node.data_dir, "store") for node in cluster.nodes("worker")]
+    wait_until(lambda: subprocess.run(["grep", "-qsrFf", data, *stores]).returncode != 0,
+               "the model to leave the disks", every_s=2)
+    factor("1h")
+    assert cluster.status(name)["matrix"]["pinned"]
+    np.save(scratch / "b.npy", B)
+    cluster.ask("solve", scratch / "b.npy", "-o", scratch / "x.npy", matrix_of=name)

@@ -115,15 +115,16 @@ class Pinning : PinServices {
   }
 
   void ask_for_parts() {
-    const std::string id = job_.id();
-    if (!order_.can_send || control::matrix_id_of(job_) != id) {
+    const std::string id = control::matrix_id_of(job_);
+    const bool is_its_own = id == job_.id() || (job_.matrix().has_computed() && job_.matrix_of().empty());
+    if (!order_.can_send || !is_its_own) {
       // Another client may be sending it.
       if (job_.pin().unchecked() && control::pins_matrix(job_) && !control::restores_matrix(job_))
         update([](pb::Job& job) {
           control::pin_to_change(job).clear_until_s(), job.mutable_pin()->clear_held();
         });
-      throw Failure(
-          error(Code::not_found, "the matrix of job {} is no longer stored; factor it under a new id", id));
+      throw Failure(error(Code::not_found,
+                          "the matrix of job {} is no longer stored; factor it under a new id", job_.id()));
     }
     // Its record has not heard that the time was over, and the pin would show it as stored.
     for (bool is_recorded = false; !is_recorded;) {
