@@ -17,6 +17,7 @@ constexpr Index kAmplePages = 1024;
 // By all workers together, if a client waits at each, until there is news of the job.
 constexpr double kPollsPerSecond = 512;
 constexpr Seconds kLeastPoll{0.02};
+constexpr double kUsesReadPerSecond = 5000;
 
 // An ending is announced, so these find only what is not, and make up for lost news.
 Seconds poll_interval(const pb::Job& job) {
@@ -91,11 +92,22 @@ JobView Jobs::view(pb::Job job) {
   const auto matrix =
       capture([&] { return id.empty() ? control::SeenMatrix() : table_.matrices().peek(id); });
   if (matrix) view.matrix = tenure(view.job, matrix.value());
-  // Only the first uses of a model have been read, and a later one may keep it.
-  if (matrix && !view.matrix->stored && control::is_model_id(id) && matrix->uses_revision == 0 &&
-      !matrix->uses.empty())
-    std::ignore = capture([&] { view.matrix = tenure(view.job, table_.matrices().get(id)); });
+  // Only the first uses of a model have been read, and a later one may keep it for longer.
+  if (matrix && control::is_model_id(id) && matrix->uses_revision == 0 && !matrix->uses.empty())
+    std::ignore = capture([&] { view.matrix = tenure_of_busy_model(view.job); });
   return view;
+}
+
+// Each of a sweep's jobs is asked about, so a reading of all their uses serves for a time that grows with it.
+control::Tenure Jobs::tenure_of_busy_model(const pb::Job& job) {
+  const std::string id = control::matrix_id_of(job);
+  std::erase_if(busy_models_, [](const auto& entry) { return now() > entry.second.recent_until; });
+  if (busy_models_.contains(id)) {
+    if (const control::Tenure recent = tenure(job, busy_models_.at(id).matrix); recent.stored) return recent;
+  }
+  const control::Matrix matrix = table_.matrices().get(id);
+  busy_models_[id] = {matrix, now() + Seconds(double(matrix.uses.size()) / kUsesReadPerSecond)};
+  return tenure(job, matrix);
 }
 
 Result<control::SeenMatrix> Jobs::confirmed_matrix(const std::string& id) {

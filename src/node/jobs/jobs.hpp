@@ -89,10 +89,16 @@ class Jobs {
   Result<Buffer> result(const pb::Job& solved, Index piece = 0);
 
  private:
+  struct BusyModel {
+    control::Matrix matrix;
+    Instant recent_until;
+  };
+
   Result<pb::Job> with_quorum(const std::function<Result<pb::Job>()>& ask);
   Result<pb::Job> await_ending(pb::Job job, Seconds wait);
   pb::Job shown(pb::Job job);
   control::Tenure tenure(const pb::Job& job, const control::Matrix& matrix) const;
+  control::Tenure tenure_of_busy_model(const pb::Job& job);
   Semaphore::Permit check_room_for_tombstone(const std::string& id, pb::JobState next);
   void explain_waits(std::span<JobView> views);
 
@@ -103,6 +109,7 @@ class Jobs {
   UnfinishedJobs& unfinished_;
   scheduler::ClusterProfiler& cluster_profiler_;
   const Settings& settings_;
+  std::map<std::string, BusyModel> busy_models_;  // by id
   Semaphore deleting_on_full_disks_{1};
 };
 

@@ -112,6 +112,28 @@ TEST_F(Computed, AModelIsShownAsStoredIfOnlyTheLastOfManyJobsKeepsIt) {
   });
 }
 
+TEST_F(Computed, AModelIsShownWithItsLongestPinIfThatIsTheLastOfManyJobs) {
+  cluster.run([&] {
+    pb::JobOptions keep_a_week;
+    keep_a_week.set_keep_s(7 * 86400);
+    const std::string model = control::matrix_id_of(submit("z", keep_a_week).value());
+    submit("a").value();
+    expect_solved("z"), expect_solved("a");
+    pb::MatrixUse spent;
+    spent.set_phase(pb::MatrixUse::DONE);
+    const auto look = [&](Worker& w) {
+      for (int i = 0; i < 130; ++i)
+        w.etcd()
+            .commit({.puts = {{control::use_key(model, fmt::format("b{}", i)), control::encode(spent)}}})
+            .value();
+      return w.jobs().status("a");
+    };
+    const control::Tenure shown = cluster.at("a1", look)->matrix.value();
+    EXPECT_TRUE(shown.pinned);
+    EXPECT_EQ(shown.kept_until_s, ending("z").timing().ended_at_s() + keep_a_week.keep_s());
+  });
+}
+
 TEST_F(Computed, OneWorkerThatLacksMemoryFailsNoJob) {
   fail_always("a1", pb::ModelFault::MEMORY);
   cluster.run([&] { submit().value(), expect_solved(); });
