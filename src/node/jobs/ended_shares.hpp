@@ -6,6 +6,9 @@
 
 namespace farsolve::node {
 
+// As a former reader, it stands for all of the job's, whatever their subjects. No user has this name.
+inline constexpr char kEveryReader[] = "*";
+
 // See ConfirmGeneration.ended_share.
 inline pb::EndedShare ended_share(const std::string& id, const std::string& reader,
                                   control::Revision revision) {

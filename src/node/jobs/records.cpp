@@ -278,11 +278,35 @@ void Records::secure_shares_later(const std::string& id) {
     sleep_for(kSharesTriedAgainAfter);
     unrecorded_shares_.erase(id);
     const auto job = table_.get(id);
+    if (!job && job.error().code == Code::not_found) {
+      if (!capture([&] { erase_shares_of_expired(id); })) secure_shares_later(id);
+      return;
+    }
     if (!job && job.error().code != Code::unavailable) return;
     const auto before = table_.etcd().commit({});
     if (secure_shares(id, [&](const pb::Job& listed) { return listed.id() == id; }) && before)
       std::ignore = members_.history().anchor(ended_share(id, {}, before->revision));
   });
+}
+
+// Its ended shares keep their places in the standings until no worker has a record that they overrule.
+void Records::erase_shares_of_expired(const std::string& id) {
+  std::vector<std::string> all;
+  for (const Member& worker : members_.workers()) {
+    if (!worker.live) throw Failure(error(Code::unavailable, "worker {} is down", worker.name));
+    all.push_back(worker.name);
+  }
+  const control::Revision revision = table_.etcd().commit({})->revision;
+  if (const auto job = table_.get(id); job || job.error().code != Code::not_found)
+    throw Failure(error(Code::unavailable, "job {} may have been opened again", id));
+  const std::string bucket = bucket_name(kRecordKind, id);
+  std::vector<store::Holding> blocks = store_.quorum_inventory(bucket, all).value();
+  std::erase_if(blocks, [](const store::Holding& block) { return block.id.index != kSharesIndex; });
+  const auto counts = [](const StoredRecord& record) { return record.stamp.superseded_in() == 0; };
+  if (std::ranges::none_of(read_records(store_, blocks), counts))
+    return members_.history().anchor(ended_share(id, {}, revision)).value();
+  erase_shares_before(bucket, revision, kEveryReader);
+  throw Failure(error(Code::unavailable, "the shares of job {} are still being erased", id));
 }
 
 // Or a user could fill the disks by changing them again and again.
@@ -292,7 +316,7 @@ void Records::erase_shares_before(const std::string& bucket, control::Revision r
   std::erase_if(blocks, [](const store::Holding& block) { return block.id.index != kSharesIndex; });
   const control::Ballot generation = members_.generation();
   for (StoredRecord& record : read_records(store_, blocks)) {
-    if (!reader.empty() && !control::has_reader(record.job, reader)) continue;
+    if (!reader.empty() && reader != kEveryReader && !control::has_reader(record.job, reader)) continue;
     if (record.stamp.superseded_in() != 0 || control::Revision(record.stamp.revision()) >= revision) continue;
     // An import tells by it where its workers parted from the cluster.
     if (reader.empty() && generation != 0 && record.stamp.generation() != generation)

@@ -72,6 +72,7 @@ class Records {
   std::optional<Status> ask_to_secure(const Member& worker, const pb::Job& job);
   control::Founder::Restore restorer(std::vector<Conflict>* conflicts);
   void secure_shares_later(const std::string& id);
+  void erase_shares_of_expired(const std::string& id);
   // With a reader, only those that name it.
   void erase_shares_before(const std::string& bucket, control::Revision revision,
                            const std::string& reader = {});

@@ -269,6 +269,15 @@ class Restorer {
   // Returns whether the record names any.
   bool drop_former_readers(pb::Job& shares, const StoredRecord& record, const pb::Job* listed) {
     const control::Users readers = control::readers_on_record(shares, shares);
+    const auto has_ended = [&](const std::string& reader) {
+      const pb::EndedShare own = ended_share(shares.id(), reader, 0);
+      return std::ranges::any_of(inheritance_.ended_shares, [&](const pb::EndedShare& ended) {
+        return ended.job() == own.job() && ended.reader() == own.reader() &&
+               ended.revision() > record.stamp.revision();
+      });
+    };
+    if (control::has_any_reader(shares) && has_ended(kEveryReader))
+      return shares.clear_shared_with(), shares.clear_other_readers(), shares.clear_suspended_readers(), true;
     const control::Users in_table = listed ? control::readers_on_record(*listed, *listed) : readers;
     const auto is_unlisted = [&](const std::string& reader) {
       return std::ranges::count(in_table, reader) == 0;
@@ -276,11 +285,7 @@ class Restorer {
     const bool goes_by_table = std::ranges::any_of(readers, is_unlisted) && table_is_later_than(record);
     bool any = false;
     for (const std::string& reader : readers) {
-      const auto ends_it = [own = ended_share(shares.id(), reader, 0), &record](const pb::EndedShare& ended) {
-        return ended.job() == own.job() && ended.reader() == own.reader() &&
-               ended.revision() > record.stamp.revision();
-      };
-      if ((goes_by_table && is_unlisted(reader)) || std::ranges::any_of(inheritance_.ended_shares, ends_it))
+      if ((goes_by_table && is_unlisted(reader)) || has_ended(reader))
         control::remove_reader(shares, reader), any = true;
     }
     return any;

@@ -1,6 +1,7 @@
 #include "node/jobs/upload_expiry.hpp"
 
 #include "control/jobs/readers.hpp"
+#include "node/jobs/ended_shares.hpp"
 
 namespace farsolve::node {
 
@@ -13,9 +14,7 @@ void end_shares_of_upload(control::JobTable& table, Records& records, const std:
     return {};
   };
   if (!table.update(id, end_all)) return;
-  const control::Users readers = control::readers_on_record(seen.value(), seen.value());
-  std::ignore =
-      records.secure_shares(id, std::not_fn(control::has_any_reader), readers.empty() ? "" : readers[0]);
+  std::ignore = records.secure_shares(id, std::not_fn(control::has_any_reader), kEveryReader);
 }
 
 }  // namespace farsolve::node
