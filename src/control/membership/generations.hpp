@@ -64,6 +64,8 @@ class Generations {
   void take_part_in_foundings();
   void keep_room_for(Index records) { file_.keep_room_for(records + std::ssize(registry_.workers())); }
   [[noreturn]] void keep_saving(Seconds interval);
+  // Whether a recovery has given up disks that an import may yet bring back.
+  bool has_unread_disks() { return !file_.get().root().unread_disks().empty(); }
   // The cluster serves now. See Standing.served_at_s.
   void note_service();
 

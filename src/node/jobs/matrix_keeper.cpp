@@ -41,7 +41,7 @@ std::vector<std::string> names_of_the_live(const std::vector<Member>& workers) {
   return live;
 }
 
-// Those that are only a cache, and so may have lost their parity. Only their jobs know their sizes.
+// While workers are down, only at caches, which may have lost their parity. Only their jobs know their sizes.
 void look_at_patches(control::JobTable& table, store::Store& store, const std::vector<Member>& workers,
                      const std::string& id, const control::Matrix& root, const Settings& settings) {
   std::map<std::uint64_t, std::string> jobs;  // one for each patch
@@ -52,7 +52,8 @@ void look_at_patches(control::JobTable& table, store::Store& store, const std::v
     const control::Tenure tenure =
         tenure_of(with_patches(root, {&number, 1}), settings, control::time_for_expiry_s());
     const bool had_gaps = root.unreadable_patches.contains(number);
-    if (!tenure.stored || (tenure.is_held() && !had_gaps)) continue;
+    if (!tenure.stored || (tenure.is_held() && !had_gaps && !std::ranges::all_of(workers, &Member::live)))
+      continue;
     const pb::StoredMatrix matrix = table.peek(job_id)->matrix();
     for (const pb::MatrixPatch& patch : matrix.patched().patches()) {
       if (patch.number() != number || patch.n() == 0) continue;  // a tombstone has only the numbers
@@ -91,11 +92,12 @@ std::map<std::string, Look> look_at(control::MatrixTable& matrices, store::Store
 }
 
 // Returns whether all that it has found is on record.
-bool sweep(control::JobTable& table, store::Store& store, const Directory& directory,
+bool sweep(control::JobTable& table, store::Store& store, control::Membership& members,
            const Settings& settings) {
   using Gaps = control::MatrixTable::Gaps;
   control::MatrixTable& matrices = table.matrices();
-  const std::vector<Member> workers = directory.workers();
+  const std::vector<Member> workers = members.workers();
+  const bool may_be_imported = members.history().has_unread_disks();
   const bool all_are_live = std::ranges::all_of(workers, &Member::live);
   // A cluster that lacks workers has enough to do, and parity makes up for them.
   const auto is_in_doubt = [&](const pb::Matrix& record) {
@@ -103,12 +105,12 @@ bool sweep(control::JobTable& table, store::Store& store, const Directory& direc
   };
   const auto looks = look_at(matrices, store, workers, settings, is_in_doubt);
   // A newcomer may have been given the part in between.
-  if (directory.workers().size() != workers.size()) return false;
+  if (members.workers().size() != workers.size()) return false;
   bool recorded = true;
   for (const auto& [id, look] : looks) {
-    const Gaps gaps = !look.has_gaps ? Gaps::none
-                      : all_are_live ? Gaps::on_all_workers
-                                     : Gaps::on_live_workers;
+    const Gaps gaps = !look.has_gaps                     ? Gaps::none
+                      : all_are_live && !may_be_imported ? Gaps::on_all_workers
+                                                         : Gaps::on_live_workers;
     recorded &= matrices.record_look(id, look.matrix, gaps, settings);
   }
   for (const auto& [id, matrix] : matrices.list()) {
@@ -155,7 +157,7 @@ std::map<std::string, control::SeenMatrix> matrices_with_gaps(control::MatrixTab
   return gapped;
 }
 
-void keep_matrices(const control::Membership& members, control::JobTable& table, store::Store& store,
+void keep_matrices(control::Membership& members, control::JobTable& table, store::Store& store,
                    const Settings& settings) {
   std::uint64_t swept = 0;  // the hash of the membership at the time
   for (Instant swept_at = now(), announced_at = now();; sleep_for(kLookInterval)) {

@@ -18,8 +18,8 @@ std::map<std::string, control::SeenMatrix> matrices_with_gaps(control::MatrixTab
 // As the coordinator, makes the records agree with the jobs after an upgrade or a recovery, records which
 // matrices are lost or unreadable after each change to the workers or their disks, and tells the workers when
 // a matrix's time is over.
-[[noreturn]] void keep_matrices(const control::Membership& members, control::JobTable& table,
-                                store::Store& store, const Settings& settings);
+[[noreturn]] void keep_matrices(control::Membership& members, control::JobTable& table, store::Store& store,
+                                const Settings& settings);
 
 // As the coordinator, says again and again that the cluster serves. See control::note_service().
 [[noreturn]] void keep_pins_through_outages(const control::Membership& members, control::JobTable& table,

@@ -40,15 +40,21 @@ bool is_held_without(const pb::Job& job, control::Matrix matrix, const Settings&
   return tenure_of(as_used_by(idle, std::move(matrix)), settings, control::time_for_expiry_s()).is_held();
 }
 
-// The client of a patch does not have the matrix under it. So the job that brought that takes it again.
+// The client of a patch does not have the matrix under it. So the job that brought that takes it again,
+// and likewise the job that brought a patch.
 pb::Job reopen_for_others(control::JobTable& table, store::Store& store, const Directory& directory,
                           const Settings& settings, const pb::Job& job) {
-  if (control::matrix_id_of(job) != job.id() || job.state() == pb::DELETED) return job;
+  const std::string root = control::matrix_id_of(job);
+  const auto& patches = job.matrix().patched().patches();
+  const bool has_patch = job.has_patch() && !patches.empty();
+  if ((root != job.id() && !has_patch) || job.state() == pb::DELETED) return job;
   const auto lacks_parts = [&] {
     const job::MissingInput missing = job::find_missing_input(store, job);
-    return (missing.manifest || !missing.matrix_parts.empty()) && hears_most_workers(store, directory, job);
+    const bool lacks_own = has_patch ? std::ranges::count(missing.patches, patches.rbegin()->depth()) > 0
+                                     : missing.manifest || !missing.matrix_parts.empty();
+    return lacks_own && hears_most_workers(store, directory, job);
   };
-  const bool wanted = is_held_without(job, table.matrices().peek(job.id()), settings) &&
+  const bool wanted = is_held_without(job, table.matrices().peek(root), settings) &&
                       (control::restores_matrix(job) || lacks_parts());
   if (!wanted && !control::restores_matrix(job)) return job;
   if (wanted) probe("node.matrix_taken_again");
@@ -107,6 +113,8 @@ pb::Job rescue(control::JobTable& table, store::Store& store, const Directory& d
                                                  : store::Redundancy::two_copies;
   secure_again(store, directory, job, submission.matrix_parts, redundancy).value();
   probe("node.input_sent_again");
+  if (job.has_patch() && !control::patches_of(job).empty())
+    table.matrices().record_look_at_patch(control::matrix_id_of(job), control::patches_of(job).back(), false);
   const auto close = [&](pb::Job& latest) -> Status {
     if (!needs_input(latest) || latest.input_digest() != job.input_digest()) return {};
     control::stop_taking_parts(latest);

@@ -401,7 +401,8 @@ Result<StoredInput> secure_again(store::Store& store, const Directory& directory
                                              : check.secure_matrix_again(job.matrix());
     };
     const auto secure_the_rest = [&] {
-      if (!control::restores_matrix(job)) check.secure_rhs(), check.secure_patches(job.matrix());
+      if (!control::restores_matrix(job)) check.secure_rhs();
+      check.secure_patches(job.matrix());
     };
     side_by_side(secure_the_rest, secure_matrix);
     input = check.input();
