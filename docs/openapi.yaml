@@ -273,6 +273,7 @@ paths:
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
         - {name: matrix_dtype, in: query, schema: {$ref: "#/components/schemas/MatrixDtype"}}
+        - {$ref: "#/components/parameters/rereadable"}
         - name: home
           in: query
           description: The worker that is to keep the rows. It is quickest to send them there. By default, where the plan says.
@@ -342,6 +343,7 @@ paths:
     put:
       summary: Takes pieces of A that are smaller than a part, as records that http.md describes.
       parameters:
+        - {$ref: "#/components/parameters/rereadable"}
         - {$ref: "#/components/parameters/run"}
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
@@ -355,6 +357,7 @@ paths:
     post:
       summary: Given up to 1 MiB of the records' headers, says which of the pieces this worker has not seen.
       parameters:
+        - {$ref: "#/components/parameters/rereadable"}
         - {$ref: "#/components/parameters/run"}
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
@@ -742,6 +745,7 @@ components:
     token: {name: token, in: path, required: true, description: The token's id., schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
     part: {name: part, in: path, required: true, schema: {type: integer, minimum: 0}}
+    rereadable: {name: rereadable, in: query, description: "0 from a sender that may leave, if others of its run are rereadable.", schema: {type: integer, enum: [0, 1]}}
     expands_to: {name: expands_to, in: query, description: "The plain size of a body that is compact: see http.md.", schema: {type: integer, minimum: 8}}
     sha256: {name: sha256, in: query, required: true, schema: {$ref: "#/components/schemas/Digest"}}
   requestBodies:

@@ -150,8 +150,9 @@ void OpenJob::fill(const Fill& fill) {
   if (fill.rows == 0 || fill.cols == 0) return;
   check_place(StridedRange::consecutive(fill.first_row, fill.rows),
               StridedRange::consecutive(fill.first_col, fill.cols));
-  // The rest may be another process's, which a commit cannot ask.
-  if (!stays_ && (fill.rows < n || fill.cols < n)) blocks().declare_not_rereadable();
+  // Only this handle's commit can ask the callback again, and that cannot ask other processes for the rest.
+  const bool others_may_commit = (std::lock_guard(mutex_), is_issued_run(submission_.run));
+  if (!stays_ && (others_may_commit || fill.rows < n || fill.cols < n)) blocks().declare_not_rereadable();
   note_failure_in(broken_off_, [&] { compute_and_put(fill, fill.first_row, fill.first_row + fill.rows); });
   const std::lock_guard lock(mutex_);
   fills_.push_back(fill);

@@ -124,6 +124,8 @@ class Store {
   void make_room(Bytes free_per_worker);
   // How much of this worker's disk has been asked for in that way, or by a put that did not fit.
   Bytes room_in_demand() const;
+  // Whether the disks are so empty that a cache of this size would keep its parity. Asks the workers.
+  bool has_room_for_parity_of_cache(Bytes size);
 
   // Asks the workers, so both figures are fresh and agree. One that does not answer has no room.
   Room room(const std::vector<std::string>& buckets);

@@ -67,6 +67,10 @@ void Store::make_room(Bytes free_per_worker) {
 
 Bytes Store::room_in_demand() const { return parts_->collector ? parts_->collector->room_in_demand() : 0; }
 
+bool Store::has_room_for_parity_of_cache(Bytes size) {
+  return parts_->cache_keeper && parts_->cache_keeper->has_room_for_parity(size);
+}
+
 void Store::wait_for_loss() {
   LocalStore& local_store = parts_->local_store;
   for (const std::uint64_t mark = local_store.mark(); local_store.mark() == mark;) {
@@ -79,8 +83,8 @@ Protection Store::protection(const std::vector<pb::StoreRequired>& required, Rol
   std::vector<pb::StoreRequired> blocks;
   std::vector<std::string> uploads;
   for (const pb::StoreRequired& one : required) {
-    if (one.bucket().starts_with(kStripesOf)) {
-      uploads.push_back(one.bucket().substr(kStripesOf.size()));
+    if (one.bucket().starts_with(kStripesOf) || one.bucket().starts_with(kPartsOf)) {
+      uploads.push_back(one.bucket());
     } else {
       blocks.push_back(one);
     }
@@ -88,7 +92,12 @@ Protection Store::protection(const std::vector<pb::StoreRequired>& required, Rol
   Protection protection = ask_repair_scanners(parts_->peers, blocks, roll_call);
   const auto cluster_map = parts_->peers.cluster_map();
   for_each_index(std::ssize(uploads), kUploadsAtOnce, [&](Index i) {
-    if (protection.complete) count_weak_stripes(protection, parts_->rpc, *cluster_map, uploads[i]);
+    if (!protection.complete) return;
+    const std::string name = uploads[i].substr(uploads[i].find('/') + 1);
+    if (uploads[i].starts_with(kStripesOf))
+      return count_weak_stripes(protection, parts_->rpc, *cluster_map, name);
+    const std::size_t slash = name.find('/');
+    count_weak_parts(protection, parts_->rpc, parts_->peers, name.substr(0, slash), name.substr(slash + 1));
   }).value();
   if (!uploads.empty() && !protection.complete) protection.tolerance = 0;
   return protection;

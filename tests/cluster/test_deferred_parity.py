@@ -20,6 +20,7 @@ N = 1280
 SLOWLY = {"method": "low-rank", "panel_width": 16}  # each step waits for the links
 HELD_AT = 2  # the step at which a job waits for its fault
 DEFERRING = {"defer_parity_from_n": 0, "low_rank_from_n": 0}
+TWO_COPIES = DEFERRING | {"disk_mb": 64}  # which has no room for a cache's parity
 MINORITY = ["worker1", "worker4", "worker6"]
 pytestmark = pytest.mark.wan
 
@@ -325,8 +326,7 @@ def test_a_commit_whose_sender_is_held_up_during_a_fault_may_be_repeated(new_clu
 
 def test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked(new_cluster: NewCluster,
                                                                   example: Example) -> None:
-    # Spare copies need a disk that is half free, or has 16 GiB. The machine's own may be neither.
-    cluster, system = new_cluster(settings=DEFERRING | {"disk_mb": 2000}), example("dam", N)
+    cluster, system = new_cluster(settings=TWO_COPIES), example("dam", N)
     solve_and_acknowledge(cluster, system, "quick")
     holders = holders_of_first_row(cluster, system)
     cluster.ask("may-stop", *holders, wait=True, timeout=120)
@@ -336,8 +336,16 @@ def test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked(new_cluster: N
     cluster.finish(cluster.ask("submit", system.b, matrix_of="quick", **SLOWLY)["id"], system)
 
 
+def test_a_cache_outlives_a_minority_if_there_is_room(new_cluster: NewCluster, example: Example) -> None:
+    # That takes a disk that is half free, or has 16 GiB. The machine's own may be neither.
+    cluster, system = new_cluster(settings=DEFERRING | {"disk_mb": 2000}), example("dam", N)
+    assert cluster.submit(system, id="quick", **SLOWLY)["acknowledged"]
+    cluster.wipe(*list(dict.fromkeys(holders_of_first_row(cluster, system) + MINORITY))[:3])
+    cluster.finish(cluster.ask("submit", system.b, matrix_of="quick", **SLOWLY)["id"], system)
+
+
 def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, example: Example) -> None:
-    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    cluster, system = new_cluster(settings=TWO_COPIES), example("dam", N)
     job = solve_and_acknowledge(cluster, system, "quick")
     assert job["acknowledged"] and job["seconds"]["queued"] == 0
     assert 0 < job["wan_bytes"]["upload"] < 1.2 * 8 * N * N
@@ -358,7 +366,7 @@ def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, examp
 @pytest.mark.parametrize("route, columns", [("submit", 1), ("commit", 420)])  # over 4 MiB go in parts
 def test_a_load_case_begins_again_if_rebuilt_voters_have_lost_its_upload(
         new_cluster: NewCluster, example: Example, scratch: Path, route: str, columns: int) -> None:
-    cluster, system, loads = new_cluster(settings=DEFERRING), example("dam", N), scratch / "loads.npy"
+    cluster, system, loads = new_cluster(settings=TWO_COPIES), example("dam", N), scratch / "loads.npy"
     np.save(loads, np.random.default_rng(1).standard_normal((N, columns)))
     solve_and_acknowledge(cluster, system, "owner")
     holders = holders_of_first_row(cluster, system)

@@ -279,7 +279,8 @@ def test_a_load_case_that_is_refused_for_its_matrix_is_closed(cluster: Cluster, 
 
 def test_a_lost_matrix_that_is_needed_is_restored_by_its_own_job(
         new_cluster: NewCluster, example: Example) -> None:
-    cluster, system = new_cluster(workers=8, settings={"defer_parity_from_n": 0}), example("dam", 900)
+    settings = {"defer_parity_from_n": 0, "disk_mb": 36}  # which has no room for a cache's parity
+    cluster, system = new_cluster(workers=8, settings=settings), example("dam", 900)
     x_digest = cluster.solve(system, id="root", method="low-rank")["result_sha256"]
     cluster.watch("root", lambda job: job["acknowledged"])
     assert cluster.request("PUT", "/v1/jobs/case", {"n": 900, "matrix_of": "root"}).status == 200

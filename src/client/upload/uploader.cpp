@@ -33,6 +33,11 @@ bool is_plan_for(const Json& plan, const Json& shape) {
          part_bytes.is_number_integer() && part_bytes >= kPageSize && part_bytes <= kMaxPartBytes;
 }
 
+// A worker may not have heard yet that this sender has joined a run whose others stay.
+const char* leaving_query(const Json& plan, const std::string& run) {
+  return is_issued_run(run) && plan.value("rereadable", Json()) == false ? "&rereadable=0" : "";
+}
+
 }  // namespace
 
 PartDigests digests_of(const std::vector<Part>& parts) {
@@ -217,7 +222,7 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
     const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
                         : part.kind == "patch"
                             ? fmt::format("patch_rows={}&patch_cols={}", patch_rows_, patch_cols_)
-                            : "home=" + escape(keeper);
+                            : "home=" + escape(keeper) + leaving_query(plan_, run_);
     return fmt::format("{}/{}/{}?run={}&n={}&dtype={}&{}&sha256={}{}", path_, part.kind, part.index,
                        escape(run_), cut().n, name_of(part.dtype), detail, part.sha256, query);
   };
@@ -240,7 +245,8 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
 void Uploader::send_pieces(const Buffer& all) {
   std::vector<PieceRecord> records = PieceRecord::split(all, cut());
   const Endpoint home = home_of(records.front().piece().part(cut()));
-  const std::string query = fmt::format("?run={}&n={}&dtype={}", escape(run_), cut().n, name_of(cut().dtype));
+  const std::string query = fmt::format("?run={}&n={}&dtype={}{}", escape(run_), cut().n,
+                                        name_of(cut().dtype), leaving_query(plan_, run_));
   Index count = std::ssize(records);
   Buffer body = all;
   if (resumed_) {

@@ -22,10 +22,13 @@ bool is_of_dropped_upload(const BucketName& bucket, const pb::Job& job) {
 }
 
 // Of the parts of A that no matrix's record names.
-Retention of_upload(const pb::JobRecord& record, const Settings& settings) {
+Retention of_upload(const BucketName& name, const pb::JobRecord& record, const Settings& settings) {
   const pb::Job& job = record.job();
   if (!record.has_job() || job.state() != pb::UPLOADING) return Retention::drop;
   if (!holds_room(job.claim()) && !awaits_more_room(job)) return Retention::cache;
+  // The job goes by its latest upload, whose senders say nothing for another's.
+  const auto own = std::ranges::find(job.uploads(), name.upload, &pb::Upload::number);
+  if (own != job.uploads().end() && !own->rereadable()) return Retention::keep;
   return defers_parity(job, settings) ? Retention::keep_copies : Retention::keep;
 }
 
@@ -35,7 +38,7 @@ Retention of_matrix(const BucketName& name, const pb::JobRecord& record, const M
   if (is_model_id(name.job_id)) return sealed;  // its jobs use it from their first request
   const Retention unsealed = name.kind == "matrix" && is_of_dropped_upload(name, record.job())
                                  ? Retention::drop
-                                 : of_upload(record, settings);
+                                 : of_upload(name, record, settings);
   // A manifest is small, and its parts are useless without it.
   if (name.kind == "manifest")
     return std::min(sealed, unsealed) == Retention::drop ? Retention::drop : Retention::keep;

@@ -204,7 +204,8 @@ HttpReply Api::put_part(const HttpRequest& request) {
             .run = parameter(request, "run"),
             .asked_at = now(),
             .home = parameter(request, "home"),
-            .waypoints = from_hex(parameter(request, "waypoints")).value()};
+            .waypoints = from_hex(parameter(request, "waypoints")).value(),
+            .may_leave = parameter(request, "rereadable") == "0"};
   const Bytes cost = memory_for_numbers(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
   const auto permit = of_matrix ? upload_queue_.acquire(request.caller.name, part.job_id, cost)
                                 : part_memory_.acquire(request.caller.name, cost);
@@ -241,7 +242,7 @@ HttpReply Api::put_model_part(const HttpRequest& request) {
 HttpReply Api::pieces(const HttpRequest& request) {
   const RunOfJob upload{managed_job(request),
                         shape_in_query(request, parameter(request, "dtype", name_of(pb::FLOAT64))).parts(),
-                        parameter(request, "run"), now()};
+                        parameter(request, "run"), now(), parameter(request, "rereadable") == "0"};
   const bool only_asks = request.path.back() == "missing";
   const auto permit = part_memory_.acquire(request.caller.name,
                                            memory_for_numbers(request, only_asks ? kMiB : kMaxPiecesBytes));

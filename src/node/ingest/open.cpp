@@ -28,6 +28,8 @@ Status check_run(const std::string& id, std::string_view run) {
   return run.empty() ? Status() : check_run_of(id, run.substr(is_private_run(run)));
 }
 
+constexpr Seconds kLongestWaitToOpen{120};  // well within a client's timeout
+
 // A job that has only admitted a sender has no upload yet. Its readers wait for that sender's.
 constexpr std::string_view kOnlyAdmitted = "admitted/";
 
@@ -196,9 +198,11 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     check_user(user).value();
     check_shape(shape).value();
     if (shape.has_patch() && matrix_of.empty()) throw Failure({Code::invalid, "a patch needs matrix_of"});
+    std::shared_ptr<void> turn;
     if (!is_private_run(sender.run) && matrix_of.empty() && !sender.model) {
       const Seconds spread = spread_of_openings(shape.matrix_size(), std::ssize(members_.workers()));
       if (spread > Seconds(0) && !touched_.contains(id)) sleep_for(this_runtime().random_fraction() * spread);
+      turn = turn_to_open(id);
     }
     members_.quorum().check().value();
     // One round serves for both, and the lists are recalled below.
@@ -249,6 +253,21 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
   });
   if (!outcome && outcome.error().code == Code::not_found && was_open) return withdrawn(id);
   return outcome;
+}
+
+// Senders that open one job together all write it, and all but one must write again. On narrow links that
+// alone can crowd the voters out. So a worker lets them through one by one.
+std::shared_ptr<void> Uploads::turn_to_open(const std::string& id) {
+  std::erase_if(openings_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Semaphore> line = openings_[id].lock();
+  const auto take = [&] {
+    return std::make_shared<std::pair<decltype(line), Semaphore::Permit>>(line, line->acquire());
+  };
+  if (!line) return openings_[id] = line = std::make_shared<Semaphore>(1), take();
+  std::shared_ptr<void> turn;
+  race({[&] { turn = take(); }, [] { sleep_for(kLongestWaitToOpen); }}).value();
+  if (!turn) throw Failure(error(Code::unavailable, "many senders are opening job {}; try again", id));
+  return turn;
 }
 
 // Every upload that asks for room reads the list of all. A hint refuses most that are too many. Those that

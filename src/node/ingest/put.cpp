@@ -119,8 +119,8 @@ Status Uploads::put_matrix_part(Part part, const std::string& home_site, bool* p
   return capture([&] {
     check_matrix_part(part);
     const MatrixParts parts = part.shape.parts();
-    const auto admitted =
-        capture([&] { return admit(part.job_id, part.run, parts.n, parts.dtype, part.asked_at); });
+    const auto admitted = capture(
+        [&] { return admit(part.job_id, part.run, parts.n, parts.dtype, part.asked_at, part.may_leave); });
     if (!admitted && admitted.error().code == Code::conflict) {
       pb::Share late;
       late.add_parts(part.index);
@@ -158,7 +158,7 @@ Status Uploads::put_patch_part(Part part) {
 }
 
 Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, Index n,
-                                 std::optional<Dtype> matrix_dtype, Instant asked_at) {
+                                 std::optional<Dtype> matrix_dtype, Instant asked_at, bool may_leave) {
   members_.quorum().check().value();
   const auto find = [&](const pb::Job& job) {
     if (!takes_parts(job)) throw Failure(error(Code::conflict, "job {} takes no more parts", id));
@@ -167,9 +167,11 @@ Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, 
     if (!fits) throw Failure(job.state() == pb::UPLOADING ? fits.error() : taken(id));
     return Admitted(job, upload.number());
   };
-  // A hint will do to accept a part, since one too many harms nothing.
+  // A hint will do to accept a part, since one too many harms nothing. But one from before its sender
+  // joined the run would give it a single copy.
   auto to = capture([&] { return find(hints_.peek(id, asked_at).value()); });
-  if (!to || to->job.state() != pb::UPLOADING || !control::holds_room(to->job.claim()))
+  if (!to || to->job.state() != pb::UPLOADING || !control::holds_room(to->job.claim()) ||
+      (may_leave && to->listed.rereadable()))
     to = find(table_.get(id).value());
   if (to->job.state() != pb::UPLOADING) return to.value();
   // Its creation counts as a touch, or all the workers would make one with their first parts.
@@ -197,6 +199,7 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
   const bool has_other_site = !home_site.empty() && home_site != home->site;
   // Before, since a part that is stored is not sent again, and after, since two may come together.
   note_other_version(to, part);
+  const auto storing = assembler_.note_storing(to.upload, part.index);
   const auto redundancy = store_part(to, part, "matrix", has_other_site ? home_site : home->site,
                                      has_other_site ? "" : home->name);
   note_other_version(to, part);
@@ -225,10 +228,10 @@ void Uploads::store_assembled_part(const UploadKey& upload, const Part& part) {
   auto job = hints_.peek(upload.job_id, part.asked_at);
   if (!job || !listed_upload(job.value(), upload.number)) job = table_.get(upload.job_id);
   const pb::Upload* const listed = listed_upload(job.value(), upload.number);
-  const Admitted to(
-      admit(upload.job_id, listed ? listed->run() : "", upload.parts.n, upload.parts.dtype, part.asked_at)
-          .job,
-      upload.number);
+  const Admitted to(admit(upload.job_id, listed ? listed->run() : "", upload.parts.n, upload.parts.dtype,
+                          part.asked_at, assembler_.has_backed_up(upload, part.index))
+                        .job,
+                    upload.number);
   store_matrix_part(to, part, {});
 }
 
@@ -261,7 +264,7 @@ store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, cons
 // The commit looks for pieces only if the job says that there may be some.
 Uploads::Admitted Uploads::admit_pieces(const RunOfJob& to) {
   check_shape({to.parts.n, 1, to.parts.dtype}).value();
-  Admitted admitted = admit(to.job_id, to.run, to.parts.n, to.parts.dtype, to.asked_at);
+  Admitted admitted = admit(to.job_id, to.run, to.parts.n, to.parts.dtype, to.asked_at, to.may_leave);
   pb::Job& job = admitted.job;
   if (job.state() != pb::UPLOADING && !job.matrix_of().empty())
     throw Failure(

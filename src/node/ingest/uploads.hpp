@@ -62,6 +62,7 @@ struct RunOfJob {
   MatrixParts parts;
   std::string run = {};
   Instant asked_at = Instant::max();  // see JobHints
+  bool may_leave = false;             // the sender has opened the upload as not rereadable
 };
 
 struct Part {
@@ -75,6 +76,7 @@ struct Part {
   std::optional<std::uint64_t> checksum = {};  // made before the digest was checked
   std::string home = {};                       // the worker that its sender has chosen, if any
   std::string waypoints = {};                  // of the digest
+  bool may_leave = false;                      // see RunOfJob
 };
 
 struct StoredParts {
@@ -191,7 +193,8 @@ class Uploads {
   void check_matrix_part(Part& part);
   void check_rhs_part(Part& part);
   Admitted admit(const std::string& id, const std::string& run, Index n, std::optional<Dtype> matrix_dtype,
-                 Instant asked_at = Instant::max());
+                 Instant asked_at = Instant::max(), bool may_leave = false);
+  std::shared_ptr<void> turn_to_open(const std::string& id);
   Admitted admit_pieces(const RunOfJob& to);
   void note_refused(const RunOfJob& of, const pb::Share& share);
   store::Redundancy store_matrix_part(const Admitted& to, const Part& part, const std::string& home_site);
@@ -237,6 +240,7 @@ class Uploads {
   JobHints hints_{table_};
   DigestQueue digests_{settings_.threads};
   const Seconds touch_interval_;
+  std::map<std::string, std::weak_ptr<Semaphore>> openings_;  // by job
   std::map<std::string, Instant> touched_;
   std::map<std::string, Instant> stalled_since_;
   std::map<std::string, Arrived> fractions_;

@@ -2,6 +2,7 @@
 
 #include "control/jobs/retention.hpp"
 #include "core/api/parts.hpp"
+#include "core/api/run.hpp"
 #include "node/jobs/job_cache.hpp"
 #include "node/jobs/records.hpp"
 #include "node/jobs/shape.hpp"
@@ -41,14 +42,18 @@ std::vector<pb::StoreRequired> matrix_of(const pb::Job& job) {
   return required;
 }
 
-std::vector<pb::StoreRequired> stripes_of(const pb::Job& job) {
+std::vector<pb::StoreRequired> flushed_to(const pb::Job& job) {
   std::vector<pb::StoreRequired> required;
   for (const pb::Upload& upload : job.uploads()) {
-    if (!job.sent_in_pieces() || upload.rereadable()) continue;
+    if (upload.rereadable()) continue;
     const MatrixParts parts{upload.n(), upload.dtype()};
     if (!check_shape({parts.n, 1, parts.dtype})) continue;
-    required.emplace_back().set_bucket(std::string(store::kStripesOf) +
-                                       store::upload_name(job.id(), parts, upload.number()));
+    const std::string name = store::upload_name(job.id(), parts, upload.number());
+    if (job.sent_in_pieces()) required.emplace_back().set_bucket(std::string(store::kStripesOf) + name);
+    // Only in such a run can a commit take the parts of a sender that has left.
+    if (!is_issued_run(upload.run()) || !control::holds_room(job.claim())) continue;
+    required.emplace_back().set_bucket(
+        fmt::format("{}{}/{}", store::kPartsOf, name, bucket_name("matrix", job.id(), upload.number())));
   }
   return required;
 }
@@ -58,8 +63,10 @@ std::vector<pb::StoreRequired> required_by(const pb::Job& job) {
     return {blocks_of(tombstone->bucket, tombstone->index, 0)};
   if (job.input_digest().empty() || job.state() == pb::DELETED) return {};
   std::vector<pb::StoreRequired> required;
-  if (const auto record = record_on_file(job))
+  if (const auto record = record_on_file(job)) {
     required.push_back(blocks_of(record->bucket, record->index, 1));
+    required.back().set_also_index(kSharesIndex);
+  }
   if (job.state() == pb::SOLVED && !job.result().digests().empty())
     required.push_back(blocks_of(job.result()));
   if (control::keeps_rhs_with_result(job) && control::is_acknowledged(job))
@@ -114,7 +121,7 @@ void RequiredData::read_changes(Reading reading) {
   const auto take = [&](const control::JobChanges& page) {
     for (const pb::Job& job : page.jobs) {
       std::vector<pb::StoreRequired>& required = by_job_[job.id()] = required_by(job);
-      if (job.state() == pb::UPLOADING) std::ranges::move(stripes_of(job), std::back_inserter(required));
+      if (job.state() == pb::UPLOADING) std::ranges::move(flushed_to(job), std::back_inserter(required));
       if (required.empty()) by_job_.erase(job.id());
       pins_.erase(job.id());
       if (control::pins_matrix(job) && control::is_acknowledged(job) && control::has_ended(job.state()) &&

@@ -29,6 +29,21 @@ bool same_binding(const pb::Job& one, const pb::Job& other) {
          !control::has_given_up_room(one) && one.claim().grants() == other.claim().grants();
 }
 
+// A matrix that stays as a cache gets its parity too, unless that would only be evicted.
+Result<StoredInput> secure_as(pb::Durability least, store::Store& store, const Directory& directory,
+                              const pb::Job& job, Bytes& wan_bytes) {
+  const auto secure = [&](store::Redundancy redundancy) {
+    return secure_again(store, directory, job, {}, redundancy, &wan_bytes);
+  };
+  if (least == pb::PARITY) return secure(store::Redundancy::full);
+  const auto copied = secure(store::Redundancy::two_copies);
+  if (!copied || copied->has_parity || job.options().has_keep_s() ||
+      !store.has_room_for_parity_of_cache(shape_of(job).stored_size()))
+    return copied;
+  const auto with_parity = secure(store::Redundancy::full);
+  return !with_parity && with_parity.error().code == Code::no_space ? copied : with_parity;
+}
+
 }  // namespace
 
 pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, const Directory& directory,
@@ -42,8 +57,7 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
     store.for_whole_cluster([&] { store.protect(job.result().bucket(), digests).value(); }).value();
   }
   const pb::Durability durability = control::durability_to_be_saved(job);
-  const auto redundancy = durability == pb::PARITY ? store::Redundancy::full : store::Redundancy::two_copies;
-  const StoredInput input = secure_again(store, directory, job, {}, redundancy, &wan_bytes).value();
+  const StoredInput input = secure_as(durability, store, directory, job, wan_bytes).value();
   require(input.uncopied_size == 0, "an acknowledged matrix is at two sites");
   if (!ended) check_room_to_end(shape_of(job), directory, store).value();
 

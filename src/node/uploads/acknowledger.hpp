@@ -9,9 +9,10 @@
 
 namespace farsolve::node {
 
-// Acknowledges a provisional job: with parity for its matrix, or, if it has ended, with its outcome in the
-// store and the matrix at two sites. Returns the job as it then is, which no client may see before it is on
-// record. `wan_bytes` counts what this and earlier tries have sent. Throws Failure.
+// Acknowledges a provisional job: with parity for its matrix, or, if it has ended and that parity would not
+// stay, with its outcome in the store and the matrix at two sites. Returns the job as it then is, which no
+// client may see before it is on record. `wan_bytes` counts what this and earlier tries have sent. Throws
+// Failure.
 pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, const Directory& directory,
                                Records& records, const pb::Job& job, Bytes& wan_bytes);
 

@@ -9,7 +9,6 @@
 #include "core/validation.hpp"
 #include "node/uploads/homes.hpp"
 #include "node/uploads/part_gathering.hpp"
-#include "node/uploads/pieces_after_growth.hpp"
 #include "node/uploads/rescue.hpp"
 #include "node/uploads/stripe_mender.hpp"
 
@@ -145,11 +144,11 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
     const auto protect = [this](const UploadKey& upload, const auto& records) {
       if (!senders_stay(upload, table_)) distribute(upload, records, store::Redundancy::full);
     };
-    for (PiecesAfterGrowth after_growth;;) {
+    for (;;) {
       const Seconds fair_share(double(directory_.workers().size()) / kCollectionsPerSecond);
       sleep_for(std::max(kLeastCollectionInterval, fair_share));
       collect();
-      after_growth.look(directory_, staged_, protect);
+      parity_->after_growth().look(directory_, staged_, protect);
     }
   });
 }
@@ -159,6 +158,15 @@ Assembler::~Assembler() = default;
 bool Assembler::knows(const UploadKey& upload, const PieceRecord& header, store::Redundancy of_parts) {
   return staged_.knows(upload, header) &&
          (of_parts == store::Redundancy::one_copy || !parity_->lacks_parity(upload, header));
+}
+
+std::shared_ptr<void> Assembler::note_storing(const UploadKey& upload, Index part) {
+  return parity_->note_storing(upload, part);
+}
+
+bool Assembler::has_backed_up(const UploadKey& upload, Index part) const {
+  const auto parts = progress_.find(upload.name());
+  return parts != progress_.end() && parts->second.contains(part) && !parts->second.at(part).backups.empty();
 }
 
 void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecord>& records,

@@ -55,6 +55,10 @@ class Assembler {
                   store::Redundancy of_parts);
   // Whether this worker knows that distribute() would add nothing for that piece.
   bool knows(const UploadKey& upload, const PieceRecord& header, store::Redundancy of_parts);
+  // See PieceParity.
+  [[nodiscard]] std::shared_ptr<void> note_storing(const UploadKey& upload, Index part);
+  // Whether this home has taken a piece of the part from a sender that may leave.
+  bool has_backed_up(const UploadKey& upload, Index part) const;
 
  private:
   // What the home remembers of a part beside its pieces.

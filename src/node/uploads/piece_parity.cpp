@@ -97,6 +97,12 @@ void PieceParity::protect(const UploadKey& upload, std::vector<PieceRecord> reco
     stripe->sent.wait([&] { return stripe->outcome.has_value(); });
     if (!std::ranges::all_of(records, is_safe)) stripe->outcome->value();
   }
+  after_growth_.note_piece_without_stripe();
+}
+
+std::shared_ptr<void> PieceParity::note_storing(const UploadKey& upload, Index part) {
+  return {nullptr,
+          [this, own = parts_underway_.emplace(upload.name(), part)](void*) { parts_underway_.erase(own); }};
 }
 
 std::shared_ptr<PieceParity::Stripe> PieceParity::stripe_for(const UploadKey& upload, Bytes size,
@@ -191,14 +197,19 @@ pb::Stripes PieceParity::list(const pb::ListStripes& request) {
     return stripe % request.shards() == request.shard();
   };
   pb::Stripes reply;
+  const UploadKey upload = UploadKey::parse(request.upload());
+  reply.set_owes_stripes(after_growth_.owes(upload) && !staged_.entries_by_part(upload).empty());
   for (const auto& [stripe, held] : fragments_.of(request.upload())) {
     if (is_asked_for(stripe)) (*reply.mutable_fragments())[stripe] = held.needed;
   }
-  for (const std::uint64_t stripe : staged_.stripes(UploadKey::parse(request.upload()))) {
+  for (const std::uint64_t stripe : staged_.stripes(upload)) {
     if (is_asked_for(stripe)) reply.add_whole(stripe);
   }
   for (const std::uint64_t stripe : underway_) {
     if (is_asked_for(stripe)) reply.add_underway(stripe);
+  }
+  for (const auto& [name, part] : parts_underway_) {
+    if (name == request.upload()) reply.add_parts_underway(part);
   }
   return reply;
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/directory.hpp"
+#include "node/uploads/pieces_after_growth.hpp"
 #include "node/uploads/stripe_fragments.hpp"
 #include "store/coding/cluster_map.hpp"
 
@@ -40,6 +41,9 @@ class PieceParity {
   // All its pieces are in stored parts. Never waits.
   void note_spent(const UploadKey& upload, std::uint64_t stripe);
   StripeFragments& fragments() { return fragments_; }
+  PiecesAfterGrowth& after_growth() { return after_growth_; }
+  // For as long as the result lives, the part is not confirmed, and so may lack its parity.
+  std::shared_ptr<void> note_storing(const UploadKey& upload, Index part);
 
  private:
   struct Stripe {
@@ -62,6 +66,8 @@ class PieceParity {
   StripeFragments fragments_;
   std::map<std::string, std::shared_ptr<Stripe>> gathering_;  // by upload: one that waits for its turn
   std::set<std::uint64_t> underway_;
+  std::multimap<std::string, Index> parts_underway_;  // by upload
+  PiecesAfterGrowth after_growth_;
   Semaphore turns_, memory_;
   std::vector<Rpc::Registration> services_;
   Scope scope_;

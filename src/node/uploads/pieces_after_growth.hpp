@@ -1,6 +1,9 @@
 #pragma once
 
-#include "node/uploads/stripe_mender.hpp"
+#include <set>
+
+#include "core/directory.hpp"
+#include "node/uploads/staged_pieces.hpp"
 
 namespace farsolve::node {
 
@@ -8,12 +11,17 @@ namespace farsolve::node {
 // was staged here before.
 class PiecesAfterGrowth {
  public:
+  using HandOver = std::function<void(const UploadKey&, const std::vector<PieceRecord>&)>;
+
   // For every few seconds. Waits in a fiber.
-  void look(const Directory& directory, StagedPieces& staged, const StripeMender::HandOver& hand_over);
+  void look(const Directory& directory, StagedPieces& staged, const HandOver& hand_over);
+  void note_piece_without_stripe() { was_small_ = true; }
+  // Whether the upload's pieces here, if there are any, have yet to be handed over.
+  bool owes(const UploadKey& upload) const { return was_small_ || owed_.contains(upload.name()); }
 
  private:
-  bool was_small_ = true;            // at the last look, and for all that it knows before the first
-  std::set<std::string> left_over_;  // the uploads for which that one failed
+  bool was_small_ = true;  // since the last look, and for all that it knows before the first
+  std::set<std::string> owed_;
 };
 
 }  // namespace farsolve::node

@@ -3,12 +3,17 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "store/coding/plan.hpp"
 
 namespace farsolve::store {
 namespace {
 
 // Both copies may be new, and few blocks fill the disks unevenly.
 constexpr Index kSharesForCopies = 4;
+// More than the eviction of a cache's spares gives back, so that it is not undone. Small fragments take
+// pages.
+constexpr Index kSharesForParity = 2;
+constexpr Bytes kLeastRoomForParity = 16 * kMiB;
 constexpr Index kCopiesAtOnce = 8;
 constexpr Seconds kTimeToCopyAway{5}, kCopyTimeout{60};
 
@@ -65,6 +70,36 @@ std::vector<BlockId> CacheKeeper::blocks_to_copy(const Inventory& found) const {
   };
   if (would_stay(fragile, LocalStore::Portion::spares)) return fragile;
   return would_stay(homeless, LocalStore::Portion::everything) ? homeless : std::vector<BlockId>();
+}
+
+std::vector<BlockId> CacheKeeper::blocks_for_parity(const std::string& bucket, const Inventory& found) const {
+  const auto name = parse_bucket_name(bucket);
+  if (!name || (name->kind != "matrix" && name->kind != "patch")) return {};
+  const ClusterMap& cluster_map = *found.cluster_map;
+  const Index absent = std::ssize(cluster_map.workers()) - std::ssize(found.answered);
+  std::vector<BlockId> weak;
+  Bytes block_size = kPageSize;
+  for (const auto& [id, health] : found.block_health) {
+    block_size = std::max(block_size, health.block_size());
+    const bool is_safe = absent == 0 ? health.is_protected(cluster_map)
+                                     : health.tolerance() + absent >= cluster_map.wanted_tolerance();
+    if (health.is_readable() && !is_safe) weak.push_back(id);
+  }
+  if (!weak.empty() && !has_room_for_parity(block_size * std::ssize(found.block_health))) weak.clear();
+  return weak;
+}
+
+bool CacheKeeper::has_room_for_parity(Bytes size) const {
+  const auto cluster_map = peers_.cluster_map();
+  if (cluster_map->tolerance_for(Purpose::repair) < cluster_map->wanted_tolerance()) return false;
+  std::vector<Member> takers;
+  for (const Member* worker : cluster_map->ring()) takers.push_back(*worker);
+  const auto rooms = peers_.ask<pb::StoreRoom>(takers, pb::StoreAskRoom(), Peers::Wait::unless_silent);
+  const Bytes share = kLeastRoomForParity + kSharesForParity * planned_bytes_per_worker(size, *cluster_map);
+  return std::ranges::all_of(takers, [&](const Member& worker) {
+    const Bytes free = rooms.contains(worker.name) ? rooms.at(worker.name).free() : worker.disk_free;
+    return free >= collector_.kept_free(Portion::spares, worker.disk_total) + share;
+  });
 }
 
 std::vector<Holding> CacheKeeper::held_only_by(const std::vector<Member>& leaving, const std::string& bucket,

@@ -8,8 +8,8 @@ namespace farsolve::store {
 // For an operator, such as "the matrix of job dam".
 std::string describe_bucket(const std::string& bucket);
 
-// Says which blocks of a cache repair is to give their two copies back: only those that the collectors would
-// then leave alone, or the two would undo each other's work for ever.
+// Says which blocks of a cache repair is to give their copies and parity: only those that the collectors
+// would then leave alone, or the two would undo each other's work for ever.
 class CacheKeeper {
  public:
   CacheKeeper(Peers& peers, const GarbageCollector& collector) : peers_(peers), collector_(collector) {}
@@ -17,6 +17,11 @@ class CacheKeeper {
   // Those without a home copy on a worker that stays and, while second copies are not evicted, those that one
   // more loss of a worker or a site would take. If there are any, it asks the workers for their room.
   std::vector<BlockId> blocks_to_copy(const Inventory& found) const;
+  // Of a matrix or a patch, those that a minority would take, of which the absent workers are a part. None
+  // unless there is room.
+  std::vector<BlockId> blocks_for_parity(const std::string& bucket, const Inventory& found) const;
+  // Whether a cache of this size would keep its parity. It asks the workers.
+  bool has_room_for_parity(Bytes size) const;
 
   // The blocks of `bucket` that would be lost with the disks of `leaving` and of the draining workers.
   std::vector<Holding> held_only_by(const std::vector<Member>& leaving, const std::string& bucket,

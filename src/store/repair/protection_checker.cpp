@@ -122,6 +122,10 @@ pb::StoreProtection ProtectionChecker::compare(const pb::StoreRequired& required
   if (is_replaceable(required) && best.empty()) result.set_blocks(1), result.set_under_protected(1);
   result.set_unreadable(std::max<Index>(0, count - result.blocks()));
   if (result.unreadable() > 0) result.set_tolerance(0);
+  for (const Block& block : bucket.finding->readable) {
+    if (required.has_also_index() && block.index == required.also_index())
+      count_block(result, block.tolerance, block.is_protected);
+  }
   return result;
 }
 

@@ -175,7 +175,7 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   const Instant began = now();
   const Inventory found = take_inventory(peers_, bucket, {.wait = Peers::Wait::for_failure_timeout});
   only_copies ? protection_checker_.forget(bucket) : protection_checker_.note(bucket, found, began);
-  const Purpose purpose = only_copies ? Purpose::copies : Purpose::repair;
+  Purpose purpose = only_copies ? Purpose::copies : Purpose::repair;
   std::vector<BlockId> wanting =
       watched.is_cache ? cache_keeper_.blocks_to_copy(found) : needing_repair(found, purpose);
   // Repair spreads copies over all workers, so one full disk stops it. The last copies must move all the
@@ -197,6 +197,8 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
     wanting = copy_sender_.order(wanting, found, CopySender::Haste::none);
     watched.due = now() + kRetryAfter;
   }
+  if (watched.is_cache && wanting.empty())
+    wanting = cache_keeper_.blocks_for_parity(bucket, found), purpose = Purpose::repair;
   std::vector<BlockId> overdue = review(found, wanting, watched, purpose);
   if (retention && !only_copies && wanting.empty()) trim(found, watched);
   if (overdue.empty()) return;
@@ -206,7 +208,7 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   std::ranges::stable_sort(overdue, {},
                            [&](const BlockId& id) { return found.block_health.at(id).tolerance(); });
   overdue.resize(std::min(overdue.size(), kRepairsPerWorker * found.cluster_map->workers().size()));
-  const Redundancy redundancy = only_copies ? Redundancy::two_copies : Redundancy::full;
+  const Redundancy redundancy = purpose == Purpose::copies ? Redundancy::two_copies : Redundancy::full;
   Bytes sent = 0;
   if (const Status repaired =
           repairer_.repair_all(overdue, found, Repairer::Pace::throttled, redundancy, sent);

@@ -8,11 +8,15 @@
 #include "store/coding/block.hpp"
 #include "store/coding/cluster_map.hpp"
 
-// How safe the stripes of an upload's waiting pieces are: see node/uploads/piece_parity.hpp.
+// How safe an open upload is: its parts, and the stripes of its pieces (node/uploads/piece_parity.hpp).
 namespace farsolve::store {
+
+class Peers;
 
 // Before an upload's name, it makes the bucket of a StoreRequired that stands for all its stripes.
 inline constexpr std::string_view kStripesOf = "stripes/";
+// Before that name, a slash and the upload's bucket, it stands for whichever parts have been stored.
+inline constexpr std::string_view kPartsOf = "parts/";
 
 std::string upload_name(const std::string& job_id, const MatrixParts& parts, std::uint64_t number);
 
@@ -33,5 +37,8 @@ void add_to(StripeSurvey& survey, const Member& worker, const pb::Stripes& reply
 // Counts the upload's weak stripes as blocks in repair, and tells those who mend them. Waits in a fiber.
 void count_weak_stripes(Protection& protection, Rpc& rpc, const ClusterMap& cluster_map,
                         const std::string& upload);
+// The same for its stored parts.
+void count_weak_parts(Protection& protection, Rpc& rpc, Peers& peers, const std::string& upload,
+                      const std::string& bucket);
 
 }  // namespace farsolve::store

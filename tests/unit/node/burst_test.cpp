@@ -97,6 +97,37 @@ TEST_P(Burst, JobsSideBySideHaveDifferentCoordinatorsAndOutliveADelegateThatGoes
   });
 }
 
+TEST_P(Burst, ARetriedLoadCaseWaitsForAFrozenDelegateOnlyUntilThatIsGivenUp) {
+  const std::vector<System> systems{{"one", 800, 1, "dam"}, {"two", 800, 2, "dam"}};
+  System load_case{"case", 800, 3, "dam"};
+  load_case.submission.matrix_parts.reset(), load_case.submission.matrix_of = "two";
+  cluster.run([&] {
+    for (const System& system : systems) cluster.upload("a1", system).value();
+    cluster.world.conditions().work_time = Seconds(0.3);
+    for (const System& system : systems) cluster.commit("a1", system).value();
+    ASSERT_TRUE(world::eventually([&] { return !job_of(cluster, "two").attempts().empty(); }));
+    const std::string holder = job_of(cluster, "one").coordinator(),
+                      delegate = job_of(cluster, "two").coordinator();
+    ASSERT_NE(delegate, holder);
+    const auto open_as_retried = [&](Worker& worker) {
+      worker.uploads().create("case", load_case.submission.shape, "two").value();
+      worker.table().update("case", [](pb::Job& job) { return job.set_retries(1), Status(); }).value();
+      return worker.uploads().put_rhs_part(load_case.rhs);
+    };
+    cluster.at(holder, open_as_retried).value();
+    cluster.commit(holder, load_case).value();
+    sleep_for(Seconds(2));
+    ASSERT_EQ(job_of(cluster, "two").state(), pb::RUNNING);
+    ASSERT_EQ(job_of(cluster, "case").state(), pb::QUEUED);
+    cluster.world.node(delegate).pause();
+    cluster.world.conditions().work_time = Seconds(0.001);
+    const Instant frozen_at = now();
+    EXPECT_TRUE(cluster.result(holder, "case"));
+    EXPECT_LT(now() - frozen_at, Seconds(60));
+    cluster.world.node(delegate).resume();
+  });
+}
+
 TEST_P(Burst, ADelegateWhoseSiteLosesTwoLinksGivesItsJobBack) {
   const std::vector<System> systems{{"one", 800, 1, "dam"}, {"two", 800, 2, "dam"}};
   cluster.run([&] {

@@ -76,6 +76,11 @@ class Cluster {
     });
   }
 
+  // The second copies of a small one still stay.
+  void leave_no_room_for_parity_of_caches() {
+    for (const auto& [name, worker] : workers_) world.node(name).drive().set_capacity(32 * kMiB);
+  }
+
   bool formed() const {
     return std::ranges::all_of(workers_, [&](const auto& entry) {
       Worker* worker = entry.second;

@@ -141,7 +141,32 @@ TEST_F(Matrices, ACacheIsShownAsStoredUntilItsTimeIsOver) {
   });
 }
 
+TEST_F(Matrices, ACacheOutlivesAMinorityFromItsAcknowledgementOnAndThenAnother) {
+  cluster.run([&] {
+    solve("job");
+    for (const store::Holding& part : parts()) ASSERT_TRUE(part.protected_fully);
+    wipe({"b1", "c1", "d1"});
+    sleep_for(Seconds(100));
+    for (const store::Holding& part : parts()) ASSERT_TRUE(part.protected_fully);
+    wipe({"a2", "b2", "c2"});
+    EXPECT_EQ(solve("case", {}, "job").state(), pb::SOLVED);
+  });
+}
+
+TEST_F(Matrices, ACacheGetsItsParityOnceTheDisksHaveRoomAndNoSooner) {
+  cluster.leave_no_room_for_parity_of_caches();
+  cluster.run([&] {
+    solve("job");
+    sleep_for(Seconds(100));
+    EXPECT_TRUE(std::ranges::none_of(parts(), &store::Holding::protected_fully));
+    for (const char* name : kWorkers) cluster.world.node(name).drive().set_capacity(kGiB);
+    sleep_for(Seconds(700));
+    EXPECT_EQ(std::ranges::count(parts(), true, &store::Holding::protected_fully), Index(kParts));
+  });
+}
+
 TEST_F(Matrices, APatchGivesItsRootParityAndKeepsItUntilTheLastUserGoes) {
+  cluster.leave_no_room_for_parity_of_caches();
   cluster.run([&] {
     const std::string root = solve("job").matrix().bucket();
     EXPECT_FALSE(std::ranges::all_of(parts(), &store::Holding::protected_fully));
@@ -214,6 +239,22 @@ TEST_F(Matrices, APatchedMatrixIsNotShownAsUsableOnceItsPatchIsLost) {
   });
 }
 
+TEST_F(Matrices, APinnedPatchThatIsLostIsShownSoAndTakenAgainFromItsJob) {
+  options_of_patches.set_keep_s(5000);
+  cluster.run([&] {
+    solve("job", 5000);
+    patch("patched", "job", {3});
+    sleep_for(Seconds(20));
+    const store::BlockId lost = parts().at(0).id;
+    cluster.at("a1", [&](Worker& w) { return w.store().erase(lost), Status(); }).value();
+    wipe({"d2"});
+    EXPECT_TRUE(eventually([&] { return !matrix("patched").is_usable(); }, Seconds(100)));
+    patch("patched", "job", {3});
+    EXPECT_TRUE(matrix("patched").is_usable());
+    EXPECT_EQ(solve("case", {}, "patched").state(), pb::SOLVED);
+  });
+}
+
 TEST_F(Matrices, OneFullDiskEvictsNoMatrixButASecondDoes) {
   cluster.run([&] {
     solve("job");
@@ -227,6 +268,7 @@ TEST_F(Matrices, OneFullDiskEvictsNoMatrixButASecondDoes) {
 }
 
 TEST_F(Matrices, TheLossOfACacheIsRecordedOnlyOnceEveryWorkerHasAnswered) {
+  cluster.leave_no_room_for_parity_of_caches();
   cluster.run([&] {
     solve("job");
     const std::vector<std::string> lost{"b1", "b2", "c1", "c2", "d1"};
@@ -241,6 +283,7 @@ TEST_F(Matrices, TheLossOfACacheIsRecordedOnlyOnceEveryWorkerHasAnswered) {
 }
 
 TEST_F(Matrices, ACacheIsNotShownAsUsableWhileBothCopiesOfAPartAreAway) {
+  cluster.leave_no_room_for_parity_of_caches();
   cluster.run([&] {
     solve("job");
     const std::vector<std::string> holders = holders_of_a_part();
@@ -253,6 +296,7 @@ TEST_F(Matrices, ACacheIsNotShownAsUsableWhileBothCopiesOfAPartAreAway) {
 }
 
 TEST_F(Matrices, APatchWhoseRootIsLostIsAcknowledgedOnceTheRootsJobIsSubmittedAgain) {
+  cluster.leave_no_room_for_parity_of_caches();
   cluster.run([&] {
     const pb::Job root = solve("job");
     const std::vector<std::string> holders = holders_of_a_part();
@@ -297,6 +341,7 @@ TEST_F(Matrices, LoadCasesThatWaitForTheRoomOfEachOthersMatricesDoNotWaitForEver
 }
 
 TEST_F(Matrices, TheParityOfAPatchThatHasEndedKeepsItsRoomUntilItIsStored) {
+  cluster.leave_no_room_for_parity_of_caches();
   options_of_patches.set_method(pb::LOW_RANK);
   cluster.run([&] {
     const std::string root = solve("job").matrix().bucket();

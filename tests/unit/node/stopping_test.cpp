@@ -182,10 +182,13 @@ TEST(ManyWorkersThatAreToStop, LeaveEnoughToStoreTheLargestParts) {
   }
 }
 
-// A job that is acknowledged by its outcome leaves a matrix without parity.
+// On short disks, a job that is acknowledged by its outcome leaves a matrix without parity.
 class AWorkerThatIsDown : public WorkersThatAreToStop {
  protected:
-  void SetUp() override { cluster.settings.defer_parity_from_n = 0; }
+  void SetUp() override {
+    cluster.settings.defer_parity_from_n = 0;
+    cluster.leave_no_room_for_parity_of_caches();
+  }
 
   std::vector<store::Holding> parts() {
     const auto look = [](Worker& w) {

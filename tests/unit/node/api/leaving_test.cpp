@@ -175,6 +175,46 @@ TEST_F(LeavingWithFlushedColumns, HoldsBackTheAllClearUntilTheParityIsMended) {
   });
 }
 
+TEST_F(LeavingWithFlushedColumns, HoldsBackTheAllClearOfAClusterThatHasGrown) {
+  run([&] {
+    const std::vector<std::string> newcomers{"a2", "b2", "c2", "d2"};
+    for (const std::string& name : newcomers) retire({name});
+    sleep_for(Seconds(20));
+    put_half(0);
+    keep_stripes_from_being_made();
+    replace_disks(newcomers);
+    EXPECT_FALSE(gets_the_all_clear());
+    may_mend = true;
+    ASSERT_TRUE(gets_the_all_clear());
+    replace_disks({"b1", "c1", "d1"});
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, ThatMakeWholePartsHoldsBackTheAllClearToo) {
+  run([&] {
+    const System large = System("job", 384, 1).in_run("run");
+    cluster.upload("a1", large).value();
+    ASSERT_TRUE(gets_the_all_clear());
+    replace_disks({"b1", "c1", "d1"});
+    ASSERT_TRUE(gets_the_all_clear());
+    replace_disks({"a2", "b2", "c2"});
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(large.rhs); }).value();
+    const auto job = cluster.commit("a1", large);
+    EXPECT_TRUE(job) << job.error().message;
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, RaisesNoAlarmForPartsThatAreStillBeingStored) {
+  run([&] {
+    const auto watch = [&] {
+      for (;;) EXPECT_EQ(send("GET", "/v1/cluster", "b1")["protection"]["under_protected"], 0);
+    };
+    cluster.world.conditions().work_time = Seconds(0.2);
+    race({[&] { cluster.upload("a1", System("job", 384, 1).in_run("run")).value(); }, watch}).value();
+  });
+}
+
 TEST_F(LeavingWithFlushedColumns, HoldsBackADrainUntilTheParityIsMended) {
   run([&] {
     put_half(0);

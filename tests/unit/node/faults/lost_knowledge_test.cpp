@@ -192,6 +192,57 @@ TEST_P(LostKnowledge, AUserIsRemovedForGoodOnFullDisks) {
   });
 }
 
+TEST_P(LostKnowledge, TheFiguresOfProtectionCountTheRecordOfAnUnshare) {
+  cluster.run([&] {
+    solve("dam", 1), share("dam", "bob");
+    leave_the_few_behind();
+    share("dam", "bob", false);
+    each(few, &world::Node::restart);
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+    store::Protection figures;
+    const auto count = [](Worker& worker) { return Result(worker.required_data().protection()); };
+    ASSERT_TRUE(world::eventually([&] { return (figures = ask(count).value()).complete; }));
+    const Names lost(most.begin(), most.begin() + std::min(figures.tolerance, std::ssize(most)));
+    each(lost, &world::Node::wipe), start(lost), sleep_for(kTimeToCollect);
+    lose_the_voters();
+    EXPECT_THAT(listed("dam")->shared_with(), IsEmpty());
+  });
+}
+
+TEST_P(LostKnowledge, ACacheComesBackWithTheWorkersThatWereGivenUp) {
+  cluster.run([&] {
+    System system("dam", 640, 1);
+    submit(system), x_of("dam");
+    sleep_for(kUntilAllIsQuiet);
+    stop(few);
+    go_on_with_the_few();
+    sleep_for(kTimeToCollect);
+    ASSERT_FALSE(tenure("dam").is_usable());
+    import(most);
+    EXPECT_TRUE(world::eventually([&] { return tenure("dam").is_usable(); }));
+  });
+}
+
+TEST_P(LostKnowledge, AnUploadThatExpiresOnFullDisksEndsAllItsShares) {
+  cluster.settings.upload_expiry_s = 600;
+  cluster.run([&] {
+    ask([](Worker& worker) { return worker.uploads().create("dam", {24}); }).value();
+    share("dam", "ann"), share("dam", "bob");
+    each(all, [](world::Node& node) { node.drive().set_taken_by_others(node.drive().space().total); });
+    int pages = 0;
+    const auto use_a_page = [&](Worker& worker) {
+      return worker.jobs().share("dam", "carl", pages++ % 2 == 0);
+    };
+    while (cluster.once_at(via, use_a_page)) ASSERT_LT(pages, 100);
+    stop({"d2"});  // which so misses any erasure
+    sleep_for(Seconds(700));
+    ASSERT_FALSE(listed("dam"));
+    stop(all), cluster.etcd.roll_back(empty), start(all);
+    const auto job = listed("dam");
+    EXPECT_THAT((job ? job.value() : pb::Job()).shared_with(), IsEmpty());
+  });
+}
+
 TEST_P(LostKnowledge, ADiskThatWasGivenUpCanBeImportedGenerationsLater) {
   cluster.settings.founding_workers = 5;
   cluster.run([&] {

@@ -1,5 +1,7 @@
 // Pieces that were confirmed outlive the covered faults, though their sender has left.
 
+#include <gtest/gtest-spi.h>
+
 #include "farsolve/stripes.pb.h"
 #include "tests/unit/node/cluster.hpp"
 
@@ -172,6 +174,44 @@ TEST_F(FlushedColumns, KeepTheirSafetyInTheirPartsBesideARivalWhoseSenderStays) 
   });
 }
 
+TEST_F(FlushedColumns, AreRepairedInTheirPartsBesideSuchARival) {
+  cluster.settings.defer_parity_from_n = 0;
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    const auto open_rival = [](Worker& worker) {
+      return worker.uploads().create("job", {kOrder}, {}, {}, {},
+                                     {.rereadable = true, .run = run_called("rival")});
+    };
+    cluster.at("a1", open_rival).value();
+    replace_disks({"b1", "c1", "d1"});
+    sleep_for(Seconds(100));
+    replace_disks({"a2", "b2", "c2"});
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, AreNotConfirmedOnOneCopyByAWorkerThatTakesTheirSenderToStay) {
+  cluster.settings.defer_parity_from_n = 0;
+  cluster.run([&] {
+    const std::string leading = cluster.etcd.leader().site(), lagging = leading == "d" ? "c" : "d";
+    for (const bool stays : {true, false}) {
+      if (!stays) sleep_for(Seconds(5)), cluster.world.partition({lagging}, {leading});
+      const Sender sender{.rereadable = stays, .run = system.submission.run};
+      cluster.at("a1", [&](Worker& w) { return w.uploads().create("job", {kOrder}, {}, {}, {}, sender); })
+          .value();
+    }
+    Part part = system.parts[0];
+    part.home = lagging + "1";
+    const auto tolerance_after_put = [&] {
+      cluster.at(part.home, [&](Worker& w) { return w.uploads().put_matrix_part(part); }).value();
+      const auto look = [](Worker& w) { return w.store().inventory(bucket_of(w, "matrix", "job")); };
+      return cluster.at(part.home, look)->at(0).tolerance;
+    };
+    part.may_leave = true;
+    EXPECT_GE(tolerance_after_put(), 3);
+  });
+}
+
 TEST_F(FlushedColumns, GetParityWhenFourWorkersGrowToEight) {
   cluster.run([&] {
     const Names newcomers{"a2", "b2", "c2", "d2"};
@@ -187,6 +227,17 @@ TEST_F(FlushedColumns, GetParityWhenFourWorkersGrowToEight) {
     sleep_for(Seconds(15));
     replace_disks({"b1", "c1", "d1"});
     expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, TheCountIsExpectedToFailToShowThoseThatAMajorityOfTheDisksHasTaken) {
+  cluster.run([&] {
+    put_half(0).value();
+    replace_disks({"b1", "b2", "c1", "c2", "d1", "d2"});
+    store::Protection figures;
+    const auto count = [](Worker& worker) { return Result(worker.required_data().protection()); };
+    ASSERT_TRUE(world::eventually([&] { return (figures = cluster.at("a1", count).value()).complete; }));
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(figures.unreadable, 0), "unreadable");
   });
 }
 

@@ -87,6 +87,7 @@ TEST_F(Provisional, OnTightWorkersAJobThatGoesDenseLaterWaitsForItsParity) {
 }
 
 TEST_F(Provisional, AJobThatWasAcknowledgedAfterItsEndStaysSoAndKeepsItsResultIfTheVotersForgetThat) {
+  cluster.leave_no_room_for_parity_of_caches();
   cluster.run([&] {
     ASSERT_TRUE(submit(system)->has_provisional());
     while (job().state() != pb::SOLVED) sleep_for(Seconds(0.005));

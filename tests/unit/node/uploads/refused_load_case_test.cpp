@@ -117,7 +117,7 @@ TEST(ACachedMatrix, OutlivesDisksThatAreReplacedThreeAtATime) {
   });
 }
 
-// A job that is acknowledged by its outcome leaves a matrix without parity.
+// On short disks, a job that is acknowledged by its outcome leaves a matrix without parity.
 class ACacheOfTwoCopies : public testing::TestWithParam<int> {
  protected:
   void solve(Index n = 160) {
@@ -192,7 +192,10 @@ class ACacheOfTwoCopies : public testing::TestWithParam<int> {
     ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
   }
 
-  void SetUp() override { cluster.settings.defer_parity_from_n = 0; }
+  void SetUp() override {
+    cluster.settings.defer_parity_from_n = 0;
+    cluster.leave_no_room_for_parity_of_caches();
+  }
 
   static constexpr std::array workers{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
   Cluster cluster{std::uint64_t(GetParam())};
