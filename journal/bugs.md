@@ -487,3 +487,16 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2508 [A worker that was kept out admitted its own tokens](2508-a-worker-that-was-kept-out-admitted-its-own-tokens.md)
 - 2509 [Giving up workers left one site](2509-giving-up-workers-left-one-site.md)
 - 2510 [No user could be removed on full disks](2510-no-user-could-be-removed-on-full-disks.md)
+- 2550 [The all-clear left out uploaded rows and the records of shares](2550-the-all-clear-left-out-uploaded-rows-and-the-records-of-shares.md)
+- 2551 [The all-clear left out pieces from before the cluster grew](2551-the-all-clear-left-out-pieces-from-before-the-cluster-grew.md)
+- 2552 [Senders that had not said that they stay got one copy](2552-senders-that-had-not-said-that-they-stay-got-one-copy.md)
+- 2553 [Two disks lost a matrix that was promised for a day](2553-two-disks-lost-a-matrix-that-was-promised-for-a-day.md)
+- 2554 [Factoring a model again after its pin was refused](2554-factoring-a-model-again-after-its-pin-was-refused.md)
+- 2555 [An expired upload kept all but one of its readers](2555-an-expired-upload-kept-all-but-one-of-its-readers.md)
+- 2556 [Status understated the pin of a busy model](2556-status-understated-the-pin-of-a-busy-model.md)
+- 2557 [A crowd on narrow links cost a small cluster its quorum](2557-a-crowd-on-narrow-links-cost-a-small-cluster-its-quorum.md)
+- 2558 [The readers of a wide pass held more than was counted](2558-the-readers-of-a-wide-pass-held-more-than-was-counted.md)
+- 2559 [A job that waits for a delegate waits only for its turn](2559-a-job-that-waits-for-a-delegate-waits-only-for-its-turn.md)
+- 2560 [Data must take more room while many workers are down](2560-data-must-take-more-room-while-many-workers-are-down.md)
+- 2561 [A forced recovery gave caches up that an import brought back](2561-a-forced-recovery-gave-caches-up-that-an-import-brought-back.md)
+- 2562 [A lost pinned patch was shown as stored and could not be sent again](2562-a-lost-pinned-patch-was-shown-as-stored-and-could-not-be-sent-again.md)
