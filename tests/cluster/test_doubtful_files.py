@@ -72,7 +72,8 @@ def test_a_first_load_case_with_a_remark_is_no_heading(loads_in, remark):
     ("100,125,160\n200,250\n", None), ("100,125\n160\n", None), ("0\n2.5\n4.0\n", None),
     ("2\n2.5\n4.0\n", None), ("0\n0.5\n1\n", [0, 0.5, 1]), ("2,5\n4\n6,3\n", [2.5, 4, 6.3]),
     ("0\n0.25\n0.5\n", [0, 0.25, 0.5]), ("#N/mm2\n2.5\n\t\n4\n", [2.5, 4]),
-    ("\u20130.4\n2\n", None), ("\u200b0.5\n2\n", None), ("=1/3\n2\n", None), ("f = 0.5,\n0.75,\n1.25\n", None),
+    ("\u20130.4\n2\n", None), ("\u200b0.5\n2\n", None), ("=1/3\n2\n", None),
+    ("f = 0.5,\n0.75,\n1.25\n", None),
     ("\u03c9 (1/s)\n2.5\n4\n", [2.5, 4]), ("zeta = 0.05\nf1\n2.5\n4\n", [2.5, 4]),
     ("Modes of dam 2\n2.5\n4\n", [2.5, 4])])
 def test_a_sweep_has_all_its_parameters_and_no_others(cluster, loads_in, text, parameters):
