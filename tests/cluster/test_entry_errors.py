@@ -166,6 +166,13 @@ def test_errors_that_leave_no_trace_do_not_hold_a_body() -> None:
     assert state_of(farsolve.submit(a + 1e-6 * np.diag(np.diag(a)), np.eye(40)[7])) == "failed"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unknown in small units has the same bits")
+def test_noise_that_has_the_form_of_the_other_columns_holds_nothing() -> None:
+    a = np.random.default_rng(0).standard_normal((40, 40))
+    a[:, 7] *= 1e-13
+    assert state_of(farsolve.submit(a, np.eye(40)[7])) == "failed"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rounded floating body has the same bits")
 def test_an_exact_chain_that_loses_what_cutting_digits_would_is_solved() -> None:
     up = np.random.default_rng(0).integers(20, 80, 50)

@@ -157,7 +157,7 @@ class Search {
     }
     if (solved()) judge_forward_errors(candidates);
     if (solved() && first) judge_last_digits();
-    if (solved() && system_.entry_errors.scrutiny != Scrutiny::none) judge_faint_lines(candidates);
+    if (solved() && system_.entry_errors.scrutiny != Scrutiny::none) judge_faint_lines(first);
     if (solved() && has_short_loads_) judge_digits_of_loads(candidates);
     if (solved() && !system_.scaling.size_exponents.empty()) restate_forward_errors(candidates);
     if (solved()) deliver(columns, candidates);
@@ -268,22 +268,23 @@ class Search {
                                               followed_by(finding, body->moving), kAdviceIfExact));
   }
 
-  void judge_faint_lines(std::span<const Candidate<E>> candidates) {
+  // A certificate vouches for the columns.
+  void judge_faint_lines(bool first) {
     const auto judge = [this](const std::vector<Index>& lines, std::string_view kind,
                               std::string_view advice) {
       if (lines.empty() || !solved()) return;
       refuse(Verdict::undetermined,
              fmt::format(
                  "x is not determined: {} {}{} (counting from 0) may hold only rounding noise in place of "
-                 "zeros, being about 1e-16 times the others. {} {}",
+                 "zeros, being under 1e-12 times the others. {} {}",
                  kind, fmt::join(std::span(lines).first(std::min<std::size_t>(5, lines.size())), ", "),
                  lines.size() > 5 ? " and more" : "", advice, kAdviceIfExact));
     };
-    judge(columns_of_noise(system_), "column",
-          followed_by("Look for missing supports at those unknowns.", kAdviceOnUnits));
-    const FaintRows rows(system_.scaling);
-    for (const Candidate<E>& candidate : candidates)
-      judge(rows.noise_under(*candidate.trial), "row", "Look for missing supports or equations.");
+    if (first) {
+      judge(columns_of_noise(system_), "column",
+            followed_by("Look for missing supports at those unknowns.", kAdviceOnUnits));
+    }
+    judge(rows_of_noise(system_, b_), "row", "Look for missing supports or equations.");
   }
 
   void judge_digits_of_loads(std::span<const Candidate<E>> candidates) {

@@ -217,7 +217,11 @@ bool come_from(const Lines& lines, Shortening shortening) {
     leeway += (line->leeway(shortening) + std::abs(line->mean(shortening)) / 10) / std::sqrt(line->variance);
   }
   const Index within = std::ssize(explained);
-  if (4 * within < 3 * std::ssize(lines) ||
+  // Sums far beyond any rounding are true ones, and say nothing against so many that fit.
+  const Index gross = within < 8 ? 0 : std::ranges::count_if(lines, [](const Line* line) {
+    return std::abs(line->sum) > 1e4 * line->worst;
+  });
+  if (4 * within < 3 * (std::ssize(lines) - gross) ||
       chance_of_scatter(std::max(1., double(squares / Wide(2 * within))), double(within)) < kHardlyForScatter)
     return false;
   // Whole numbers count as exact, unless nearly all their sums speak against it.
@@ -385,7 +389,16 @@ LineSums judge_sums(std::span<const SampledLine> sampled) {
   sums.were_rescaled = true;
   // Small multiples of a factor are exact ones, unless their sums speak against it.
   const bool are_long = std::ranges::any_of(restored[0], [](double x) { return std::abs(x) >= kLongCount; });
-  if (are_long && earlier.look_shortened && !earlier.are_orderly && !earlier.show_no_errors)
+  // Short numbers are multiples of any part of their unit too.
+  const double largest =
+      std::abs(std::ranges::max(sampled[0].numbers, {}, [](double x) { return std::abs(x); }));
+  const auto unit_of = [](const LineSums& found, double x) {
+    return std::isnormal(x) ? found.formats[0].last_digit_of(x).unit : 0;
+  };
+  const bool is_finer =
+      sums.look_shortened &&
+      unit_of(earlier, without_factor(largest, factors[0])) * factors[0] < unit_of(sums, largest);
+  if (are_long && !is_finer && earlier.look_shortened && !earlier.are_orderly && !earlier.show_no_errors)
     sums.look_shortened = true, sums.formats = earlier.formats, sums.factors = factors;
   for (std::size_t k = 0; k < sampled.size(); ++k) {
     if (earlier.kinds[k] == LineSums::rounding) sums.kinds[k] = LineSums::rounding;

@@ -7,6 +7,7 @@
 #include "core/median.hpp"
 #include "numeric/common_factor.hpp"
 #include "numeric/refinement/line_sums.hpp"
+#include "numeric/refinement/near_misses.hpp"
 #include "numeric/refinement/null_vector.hpp"
 #include "numeric/refinement/soft_motions.hpp"
 
@@ -19,12 +20,21 @@ constexpr double kLeastCondition = 20;
 constexpr double kLeastSoftness = 100;
 constexpr Index kFewestLines = 24, kMostLines = 96, kMostEntries = 2'000'000, kPicked = 4;
 constexpr double kDeviations = 4, kMostAsymmetry = 1e-3;
+constexpr double kGapOfCantilever = 100;  // a uniform one has 39
+constexpr double kWorthMeasuring = 0.03;
 constexpr double kCancelled = 0.05;  // a sum, beside that of the magnitudes
 
 // Then the gap lies beyond those that were found.
 template <Entry E>
 bool may_be_of_many_bodies(const SoftMotions<E>& motions) {
   return motions.compliances.back() >= 1e5;
+}
+
+// Beyond what chance makes of a random matrix. A slender body bends so easily that a free motion leaves no
+// gap.
+template <Entry E>
+bool may_be_slender(const SoftMotions<E>& motions) {
+  return motions.compliances[0] >= 3 * kLeastSoftness * std::sqrt(motions.softest.size());
 }
 
 // A's own rows, or its columns: the sums of all, and the entries of some.
@@ -77,6 +87,21 @@ struct Side {
     return as_reals(std::span(entries.column(k), entries.rows));
   }
 
+  // The imaginary parts' lines come after the real ones'.
+  double last_unit(Index line, double number) const {
+    const double factor = found.factors[line], earlier = without_factor(std::abs(number), factor);
+    return std::isnormal(earlier) ? found.formats[line].last_digit_of(earlier).unit * factor : 0;
+  }
+
+  std::vector<NearMisses::Term> terms(Index k, Index part) const {
+    std::vector<NearMisses::Term> all;
+    for (Index i = 0; i < entries.rows; ++i) {
+      const double number = numbers(k)[kRealsIn<E> * i + part];
+      if (std::isnormal(number)) all.push_back({i, number, last_unit(k + part * entries.cols, number)});
+    }
+    return all;
+  }
+
   LineSums judge_part(Index part) const {
     const Matrix<double> parts(entries.rows, entries.cols);
     std::vector<SampledLine> lines;
@@ -103,6 +128,7 @@ struct Side {
       has_errors |= kind >= LineSums::rounding;
     }
     found.formats.insert(found.formats.end(), other.formats.begin(), other.formats.end());
+    found.factors.insert(found.factors.end(), other.factors.begin(), other.factors.end());
     found.were_rescaled |= other.were_rescaled;
     found.look_shortened |= other.look_shortened;
     found.are_orderly = (found.are_orderly || other.are_orderly) && !has_errors;
@@ -160,11 +186,12 @@ struct Side {
 template <Entry E>
 class Inspection {
  public:
-  Inspection(const RemoteSystem<E>& system, const SoftMotions<E>& motions, const InverseNorms& inverse)
-      : system_(system),
+  Inspection(const Tools<E>& tools, const SoftMotions<E>& motions, const InverseNorms& inverse)
+      : tools_(tools),
+        system_(tools.system),
         motions_(motions),
         // Low-precision factors hold the body by their own errors.
-        compliance_(std::max(motions.compliances[0], system.low_precision() ? inverse.scaled / 2 : 0)) {}
+        compliance_(std::max(motions.compliances[0], system_.low_precision() ? inverse.scaled / 2 : 0)) {}
 
   // The stiffness that errors give the softest motion, if that may be all it has.
   std::optional<double> run() {
@@ -172,9 +199,10 @@ class Inspection {
     if (!has_soft_ones_ && !columns_.found.were_rescaled &&
         std::ranges::all_of(columns_.found.formats, &Formats::empty))
       return {};
-    if (const auto by_noise = has_soft_ones_ ? held_by_asymmetry() : std::nullopt) return by_noise;
+    if (const auto by_noise = has_soft_ones_ && !sums_vanish() ? held_by_asymmetry() : std::nullopt)
+      return by_noise;
     const bool columns_cancel = columns_.median_share() < kCancelled;
-    std::optional<double> stiffness = has_gap_ ? held_by_last_digits() : std::nullopt;
+    std::optional<double> stiffness = held_by_rounded_forces();
     if (!stiffness && !rows_cancel && !columns_cancel) return {};
 
     if (system_.multiply_adjoint) fetch_rows();
@@ -197,13 +225,14 @@ class Inspection {
     const Products<E> products = system_.multiply(x, Summation::working);
     double cancelling = 0;
     system_.compute([&] {
-      columns_.entries = Matrix<E>(n_, count), rows_.sums.clear();
+      columns_.entries = Matrix<E>(n_, count), rows_.sums.clear(), vanishing_rows_ = 0;
       for (Index k = 0; k < count; ++k) {
         for (Index i = 0; i < n_; ++i)
           columns_.entries(i, k) = E(widened(products.signed_sum(i, k)) / rows_.scales[i]);
       }
       for (Index i = 0; i < n_; ++i) {
         rows_.sums.push_back(widened(products.signed_sum(i, count)) / rows_.scales[i]);
+        vanishing_rows_ += rows_.scaled_sum(i) <= 1e-14 * products.absolute_sum(i, count);
         if (rows_.scaled_sum(i) < kCancelled * products.absolute_sum(i, count))
           cancelling += std::norm(motions_.load[i]);
       }
@@ -291,9 +320,54 @@ class Inspection {
     return 4 * changes < std::min(below, std::ssize(sums) - below);
   }
 
+  double compliance_under(const Vector<E>& load) const {
+    Refinement<E> motion({.c = load, .y = Vector<E>(n_)}, Goal{&Errors::relative_residual, 1e-3, 1e-2});
+    Refinement<E>::refine(tools_, {&motion, 1});
+    return norm2<E>(motion.trial().y) / norm2<E>(motion.trial().c);
+  }
+
+  // A gap among the motions suggests a free one, unless it is a cantilever's and its numbers are exact.
+  // Without a gap, the forces must show their rounding.
+  std::optional<double> held_by_rounded_forces() const {
+    if (!columns_.found.look_shortened) return {};
+    if (!may_be_slender(motions_)) return has_gap_ ? held_by_last_digits() : std::nullopt;
+    NearMisses misses;
+    std::vector<Wide> variances(motions_.next.size()), weights(variances);
+    system_.compute([&] {
+      for (Index k = 0; const auto& [j, drawn] : columns_.is_drawn) {
+        for (Index part = 0; part < kRealsIn<E>; ++part) {
+          std::vector<NearMisses::Term> terms = columns_.terms(k, part);
+          for (std::size_t m = 0; m < variances.size(); ++m) {
+            const auto& [load, motion, compliance] = motions_.next[m];
+            for (const auto& [i, value, unit] : terms)
+              variances[m] += std::norm(unit * rows_.scales[i] * columns_.scales[j]) / 12 *
+                              std::norm(load[i] * motion[j]);
+            weights[m] += std::norm(motion[j]) / kRealsIn<E>;
+          }
+          misses.add(std::move(terms), j);
+        }
+        ++k;
+      }
+    });
+    const auto is_wider = [](double softer, double next) { return softer > kGapOfCantilever * next; };
+    const bool is_cantilever =
+        misses.are_ruled_out() &&
+        std::ranges::adjacent_find(motions_.compliances, is_wider) == motions_.compliances.end();
+    if (has_gap_ ? is_cantilever : !misses.show_rounding()) return {};
+    // Bending may be softer still than the free motion.
+    for (std::size_t m = 0; m < variances.size() && misses.show_rounding(); ++m) {
+      const double stiffness = 2 * kDeviations * double(std::sqrt(variances[m] / weights[m]));
+      const double share = stiffness * motions_.next[m].compliance;
+      // Rough factors hold it by their own errors.
+      if (share >= 1 || (system_.rough && share >= kWorthMeasuring &&
+                         stiffness * compliance_under(motions_.next[m].load) >= 1))
+        return stiffness;
+    }
+    return held_by_last_digits();
+  }
+
   // This serves motions of any shape, such as a turn about the only support.
   std::optional<double> held_by_last_digits() const {
-    if (!columns_.found.look_shortened) return {};
     std::vector<double> deviations;
     const double peak = std::ranges::max(rows_.motion);
     double most = 0, weights = 0;
@@ -306,11 +380,8 @@ class Inspection {
           if (!std::isnormal(numbers[at])) continue;
           const Index i = at / kRealsIn<E>;
           const Index line = k + at % kRealsIn<E> * columns_.entries.cols;
-          const double factor = columns_.found.factors[line],
-                       earlier = without_factor(std::abs(numbers[at]), factor);
-          if (!std::isnormal(earlier)) continue;
-          const double unit = double(columns_.found.formats[line].last_digit_of(earlier).unit * factor *
-                                     rows_.scales[i] * columns_.scales[j]);
+          const double unit =
+              double(columns_.last_unit(line, numbers[at]) * rows_.scales[i] * columns_.scales[j]);
           E part = 0;
           as_reals(std::span(&part, 1))[at % kRealsIn<E>] = unit;
           const double felt = unit * rows_.motion[i] / peak;
@@ -334,6 +405,13 @@ class Inspection {
       if (!is_too_soft && (1.5 * mean + by_chance) * compliance_ >= 1) return mean + by_chance;
     }
     return {};
+  }
+
+  // Most rows' or columns', exactly. Noise in the entries would have spoilt that.
+  bool sums_vanish() const {
+    const std::vector<LineSums::Kind>& kinds = columns_.found.kinds;
+    return 4 * vanishing_rows_ >= 3 * n_ ||
+           4 * std::ranges::count(kinds, LineSums::zero) >= 3 * std::ssize(kinds);
   }
 
   // Where nearly all entries equal their mirror images to a few digits, the rest shows their noise. This too
@@ -384,12 +462,14 @@ class Inspection {
            squares.end();
   }
 
+  const Tools<E>& tools_;
   const RemoteSystem<E>& system_;
   const SoftMotions<E>& motions_;
   const double compliance_;
   const Index n_ = system_.n();
   const bool has_gap_ = motions_.stand_apart && n_ >= kLeastOrderForGaps;
   const bool has_soft_ones_ = has_gap_ || may_be_of_many_bodies(motions_);
+  Index vanishing_rows_ = 0;
   bool are_sums_nodal_ = false;
   Side<E> rows_{motions_.load, system_.scaling.row_exponents, system_.seed};
   Side<E> columns_{motions_.softest, system_.scaling.col_exponents, system_.seed};
@@ -408,10 +488,10 @@ std::optional<RoundedBody> find_rounded_body(const Tools<E>& tools, const Invers
   const SoftMotions<E> motions =
       soft_motions(tools.corrector.sharpened(), inverse.scaled / std::sqrt(system.n()));
   const bool may_translate = motions.include_translation || motions.compliances.back() >= kLeastCondition;
-  if (!motions.stand_apart && !may_be_of_many_bodies(motions) &&
+  if (!motions.stand_apart && !may_be_of_many_bodies(motions) && !may_be_slender(motions) &&
       !(scrutiny == Scrutiny::short_numbers ? may_translate : motions.include_translation))
     return {};
-  const std::optional<double> rounding = Inspection<E>(system, motions, inverse).run();
+  const std::optional<double> rounding = Inspection<E>(tools, motions, inverse).run();
   if (!rounding) return {};
   return RoundedBody{*rounding, describe_null_vector<E>(motions.softest)};
 }

@@ -15,7 +15,8 @@ struct RoundedBody {
 
 // Finds one if the sums of the rows, or of the columns, are errors that give the softest motion its stiffness
 // (see line_sums.hpp). Or if a few motions are far softer than all others, as chance would not make them, and
-// the last digits of the columns that they move can account for that.
+// the last digits of the columns that they move can account for that. A slender body needs no such gap if its
+// forces show their rounding (see near_misses.hpp).
 // It takes nothing unless the system's Scrutiny asks for it, then three solves, and for such motions up to
 // three passes.
 template <Entry E>

@@ -6,6 +6,7 @@ namespace farsolve::numeric {
 namespace {
 
 constexpr Index kMotions = 14;  // those of two bodies, and the next
+constexpr Index kFollowed = 4;
 // Between the k softest motions and the next. A random matrix has a gap of g with a chance of about g^−k².
 constexpr double kGap = 20, kGapAfterOneOddMotion = 1e4;
 
@@ -71,13 +72,17 @@ SoftMotions<E> soft_motions(const RemoteSystem<E>& system, double least_complian
   const Index n = system.n(), width = std::min(kMotions, n);
   const Vector<E> start = random_vector<E>(n * width, system.seed);
   Matrix<E> block = Matrix<E>::copy_of(View<const E>{start.data(), n, width, n});
+  Matrix<E> loads;
   SoftMotions<E> motions;
   for (const Op op : {Op::plain, Op::adjoint, Op::plain}) {
     motions.load.assign(block.column(0), block.column(0) + n);
-    block = Matrix<E>::copy_of(system.solve(op, block));
+    loads = std::exchange(block, Matrix<E>::copy_of(system.solve(op, block)));
     system.compute([&] { motions.compliances = orthonormalise(block); });
   }
   motions.compliance = motions.compliances[0];
+  for (Index k = 1; k < std::min(kFollowed, width); ++k)
+    motions.next.push_back({Vector<E>(loads.column(k), loads.column(k) + n),
+                            Vector<E>(block.column(k), block.column(k) + n), motions.compliances[k]});
   std::ranges::sort(motions.compliances, std::greater(), [](double length) { return worst(0., length); });
   motions.compliances[0] = std::max(motions.compliances[0], least_compliance);
   motions.softest.assign(block.column(0), block.column(0) + n);

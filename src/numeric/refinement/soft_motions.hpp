@@ -15,6 +15,11 @@ struct SoftMotions {
   // Unit vectors, with S⁻¹·load = compliance·softest.
   Vector<E> softest, load;
   double compliance = 0;
+  struct Next {
+    Vector<E> load, motion;
+    double compliance;
+  };
+  std::vector<Next> next;    // the same of a few more, roughly
   bool stand_apart = false;  // some are far softer than all others, as chance would not make them
   bool include_translation = false;
 };

@@ -102,6 +102,23 @@ TEST(CutNumbers, DoNotHoldAMotionThatIsNoTranslation) {
   }
 }
 
+TEST(ExactNumbers, OfABodyWhoseRowsAreDividedByNearlyEqualAreasAreSolved) {
+  expect_all(true, "a net on a spring, by areas", [](Seed seed) {
+    const Problem net = network(order_for(seed), 1000, seed);
+    const Matrix<double> areas = gaussian(net.n, 1, seed);
+    net.a(0, 0) += 0.5;
+    for (Index k = 0; k < net.n * net.n; ++k) net.a(k / net.n, k % net.n) /= 1 + 3e-4 * areas(k / net.n, 0);
+    return seed % 4 > 1 ? net : turned_over(net);
+  });
+}
+
+TEST(MixedNumbers, ShowTheirRoundingBesideManyRowsWithTrueSums) {
+  constexpr Seed kSeed = 91001;
+  const Problem body("unsupported-balanced", order_for(kSeed), kSeed);
+  EXPECT_NE(verdict_on(changed(body, through_single, [](Index i, Index) { return i % 2 == 1; }), kSeed),
+            Verdict::solved);
+}
+
 TEST(MixedNumbers, DoNotHoldAFloatingBody) {
   const std::pair<const char*, std::function<bool(Index, Index)>> choices[] = {
       {"all but one row", [](Index i, Index) { return i != 0; }},

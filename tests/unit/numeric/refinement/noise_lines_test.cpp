@@ -1,6 +1,7 @@
 // Rows and columns of rounding noise, and those that are only in small units.
 #include "numeric/refinement/noise_lines.hpp"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include "tests/unit/numeric/refinement/exact.hpp"
@@ -28,6 +29,61 @@ TEST(FaintNumbers, InPlaceOfZerosHoldNothing) {
       const std::string name =
           fmt::format("{}, with a row, column and load of {:.0e}, {:.0e}, {}", family, by[0], by[1], by[2]);
       EXPECT_EQ(count_of_others(false, name, draw), 0) << name;
+    }
+  }
+}
+
+enum class Lines { rows, columns, both };
+
+// In every so many lines.
+Problem with_noise(const Problem& problem, Lines lines, Index step, double size, std::uint64_t seed) {
+  const Matrix<double> noise = gaussian(problem.n, problem.n, ~seed);
+  const double scale = size * max_abs<double>(problem.stored) / 3;
+  for (Index k = Index(seed % 5); k < problem.n; k += step) {
+    for (Index i = 0; i < problem.n; ++i) {
+      if (lines != Lines::columns) problem.a(k, i) = scale * noise(k, i);
+      if (lines != Lines::rows) problem.a(i, k) = scale * noise(i, k);
+    }
+  }
+  return problem;
+}
+
+Problem with_random_load(const char* family, std::uint64_t seed) {
+  Problem problem(family, order_for(seed), seed);
+  return problem.b = gaussian(problem.n, 1, seed), problem;
+}
+
+TEST(FaintNumbers, HoldNothingIfTheyAreLargerOrFillManyLines) {
+  constexpr Index kOnce = 1000;
+  const std::tuple<const char*, Index, double> cases[] = {
+      {"random", kOnce, 1e-15},  {"random", 5, 1e-16},   {"dominant", kOnce, 1e-13},
+      {"dominant", 2, 1e-15},    {"dominant", 3, 1e-30}, {"tridiagonal", kOnce, 1e-14},
+      {"tridiagonal", 3, 1e-16}, {"dam", 5, 1e-16}};
+  for (const auto& each : cases) {
+    for (const Lines lines : {Lines::rows, Lines::columns, Lines::both}) {
+      const auto draw = [&](std::uint64_t seed) {
+        return with_noise(with_random_load(get<0>(each), seed), lines, get<1>(each), get<2>(each), seed);
+      };
+      const std::string name = fmt::format("noise in {}, lines {}", each, int(lines));
+      EXPECT_EQ(count_of_others(false, name, draw), 0) << name;
+    }
+  }
+}
+
+TEST(FaintNumbers, ThatHaveTheFormOfTheOthersAreUnits) {
+  for (const char* family : {"random", "dominant", "tridiagonal"}) {
+    for (const Index step : {3, 7, 1000}) {
+      for (const std::array<double, 2>& by :
+           {std::array{1., 1e-13}, {1., 2e-14}, {1e-13, 1.}, {kNoise, 1.}}) {
+        const auto draw = [&](std::uint64_t seed) {
+          const Problem problem = with_random_load(family, seed);
+          for (Index k = 1; k < problem.n; ++k) problem.b(k, 0) *= double(seed % 4 > 1);
+          for (Index k = 0; k < problem.n; k += step) with_line(problem, k, by[0], by[1], by[0]);
+          return problem;
+        };
+        const std::string name = fmt::format("{}, every {} lines in units of {}", family, step, by);
+        EXPECT_EQ(count_of_others(true, name, draw), 0) << name;
+      }
     }
   }
 }

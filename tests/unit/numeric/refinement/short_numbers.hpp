@@ -58,8 +58,11 @@ inline Index count_of_others(bool is_solved, std::string_view name,
   const char* const from = std::getenv("FARSOLVE_FIRST_DRAW");
   const std::uint64_t first = from ? std::atoi(from) : asked ? 1001 : 1, draws = asked ? std::atoi(asked) : 6;
   Index others = 0;
-  for (std::uint64_t seed = first; seed < first + draws; ++seed)
-    others += (verdict_on(draw(seed), seed, seen) == Verdict::solved) != is_solved;
+  for (std::uint64_t seed = first; seed < first + draws; ++seed) {
+    if ((verdict_on(draw(seed), seed, seen) == Verdict::solved) == is_solved) continue;
+    ++others;
+    if (asked) fmt::print("{}: wrong for draw {}\n", name, seed);
+  }
   if (asked) fmt::print("{}: {} of {} {}\n", name, others, draws, is_solved ? "refused" : "solved");
   return others;
 }

@@ -1,0 +1,76 @@
+#include "numeric/refinement/near_misses.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+constexpr Index kMostUnknownsOfNode = 6;
+constexpr std::size_t kMostForTriples = 8;
+constexpr int kLargestDenominator = 200;
+
+bool is_long(const NearMisses::Term& term) {
+  const double units = term.unit > 0 ? std::abs(term.value) / term.unit : 0;
+  return units >= 1e4 && std::abs(std::remainder(units, units < 1e6 ? 10 : 100)) > 0.5;
+}
+
+bool have_simple_ratio(std::span<const NearMisses::Term> terms) {
+  for (const NearMisses::Term& one : terms) {
+    for (const NearMisses::Term& other : terms) {
+      const double ratio = std::abs(one.value / other.value);
+      if (other.place == one.place + 1 && std::abs(ratio - 1) < 1e-13) return true;
+      for (int denominator = 2; ratio < 0.99 && denominator <= kLargestDenominator; ++denominator) {
+        if (std::abs(std::remainder(ratio * denominator, 1.)) < 1e-13 * ratio * denominator) return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+bool NearMisses::is_missed_by(std::span<const Term> group) {
+  Wide sum = 0, reach = 0, largest = 0;
+  for (const Term& term : group)
+    sum += term.value, reach += term.unit / 2, largest = std::max<Wide>(largest, std::abs(term.value));
+  balanced_groups_ += group.size() >= 3 && std::abs(sum) <= 1e-14 * largest;
+  if (group.size() < 3 || 300 * reach > largest) return false;
+  by_chance_ += double(reach / largest);
+  return std::abs(sum) < reach && std::abs(sum) > 1e-14 * largest;
+}
+
+// One direction's forces lie at equal distances. In any other order, a beam's are still three.
+void NearMisses::add(std::vector<Term> terms, Index diagonal) {
+  double coarsest = 0, logarithms = 0;
+  for (const Term& term : terms) coarsest = std::max(coarsest, term.unit);
+  std::erase_if(terms, [&](const Term& term) { return std::abs(term.value) < coarsest; });
+  for (const Term& term : terms) logarithms += std::log(std::abs(term.value));
+  if (++columns_; terms.size() <= 2 * kMostForTriples) {
+    std::vector<Term> others = terms;
+    std::erase_if(others, [&](const Term& term) { return term.place == diagonal; });
+    const bool is_in_ratio = have_simple_ratio(others);
+    in_ratio_ += is_in_ratio, long_ += !is_in_ratio && std::ranges::count_if(others, is_long) >= 3;
+  }
+  if (!seen_.insert(float(logarithms)).second) return;  // it repeats another column
+
+  bool misses = false;
+  for (Index stride = 1; stride <= kMostUnknownsOfNode; ++stride) {
+    std::vector<std::vector<Term>> groups(stride);
+    for (const Term& term : terms) groups[term.place % stride].push_back(term);
+    for (const std::vector<Term>& group : groups) misses |= is_missed_by(group);
+  }
+  for (std::size_t i = 0; terms.size() <= kMostForTriples && i < terms.size(); ++i) {
+    for (std::size_t j = 0; j < i; ++j) {
+      for (std::size_t k = 0; k < j; ++k) misses |= is_missed_by(std::array{terms[i], terms[j], terms[k]});
+    }
+  }
+  misses_ += misses;
+}
+
+bool NearMisses::show_rounding() const { return exceed_chance() || 2 * long_ > columns_; }
+
+bool NearMisses::are_ruled_out() const {
+  return !exceed_chance() && 4 * balanced_groups_ >= std::ssize(seen_) && 10 * in_ratio_ >= 9 * columns_;
+}
+
+bool NearMisses::exceed_chance() const { return misses_ > 0.5 + by_chance_ + 4 * std::sqrt(by_chance_); }
+
+}  // namespace farsolve::numeric

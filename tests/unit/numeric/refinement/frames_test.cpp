@@ -1,0 +1,117 @@
+// Slender frames bend almost as easily as rounding lets them turn, and their rows do not sum to zero.
+#include <gtest/gtest.h>
+
+#include "tests/unit/numeric/refinement/short_numbers.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+using Seed = std::uint64_t;
+using Place = std::complex<double>;
+
+// Each node has two displacements and a rotation.
+void add_member(const Problem& frame, Index from, Index to, Place along, double axial, double bending) {
+  const double l = std::abs(along), c = along.real() / l, s = along.imag() / l;
+  const std::pair<double, std::array<double, 6>> strains[] = {
+      {axial / l, {-c, -s, 0, c, s, 0}},
+      {3 * bending / l, {-2 * s / l, 2 * c / l, 1, 2 * s / l, -2 * c / l, 1}},
+      {bending / l, {0, 0, 1, 0, 0, -1}}};
+  const auto unknown = [&](Index k) { return 3 * (k < 3 ? from : to) + k % 3; };
+  for (const auto& [stiffness, strain] : strains) {
+    for (Index k = 0; k < 36; ++k)
+      frame.a(unknown(k / 6), unknown(k % 6)) += stiffness * (strain[k / 6] * strain[k % 6]);
+  }
+}
+
+// Of steel, in SI units: a ladder, or a straight beam.
+Problem steel(bool is_ladder, Index nodes, Seed seed) {
+  const Problem frame = network(3 * nodes, 0, seed);
+  const Matrix<double> off = gaussian(2, nodes, seed);
+  const auto place = [&](Index p) {
+    return is_ladder ? Place(double(p / 2 * 4) + off(0, p) / 4, double(p % 2 * 3) + off(1, p) / 4)
+                     : double(p) + off(0, p) / 10;
+  };
+  for (Index p = 0; p < nodes; ++p) {
+    for (Index q = p + 1; q < std::min(nodes, p + 2 + is_ladder); ++q) {
+      if (!is_ladder || q == p + 2 || p % 2 == 0)
+        add_member(frame, p, q, place(q) - place(p), 1.13e9, 1.75e7);
+    }
+  }
+  return frame;
+}
+
+Problem held_at(const Problem& frame, const std::vector<Index>& held, bool by_multipliers) {
+  const Problem problem = network(frame.n + (by_multipliers ? std::ssize(held) : 0), 0, 0);
+  copy<double>(frame.stored, problem.stored.block(0, 0, frame.n, frame.n));
+  for (Index i = 0; i < frame.n; ++i) problem.b(i, 0) = std::sin(double(i * i + 1));
+  for (Index next = frame.n; const Index k : held) {
+    for (Index i = 0; i < frame.n && !by_multipliers; ++i) problem.a(i, k) = problem.a(k, i) = i == k;
+    if (by_multipliers) problem.a(next, k) = problem.a(k, next) = 1, ++next;
+    problem.b(k, 0) = 0;
+  }
+  return problem;
+}
+
+TEST(ShortNumbers, DoNotHoldAFrameThatCanTurnOrSlide) {
+  const std::tuple<const char*, bool, std::vector<Index>> frames[] = {{"a ladder on a pin", true, {0, 1}},
+                                                                      {"a ladder on rollers", true, {1, 31}},
+                                                                      {"a beam on a pin", false, {0, 1}}};
+  for (const auto& each : frames) {
+    for (const char* form : {"{:.4e}", "{:.5e}", "{:.8e}", "single"}) {
+      const auto draw = [&](Seed seed) {
+        return saved_as(form, held_at(steel(get<1>(each), order_for(seed) / 6 * 2 + 2, seed), get<2>(each),
+                                      seed % 4 > 1));
+      };
+      const std::string name = fmt::format("{}, as {}", get<0>(each), form);
+      EXPECT_EQ(count_of_others(false, name, draw), 0) << name;
+    }
+  }
+}
+
+TEST(ShortNumbers, DoNotHoldAFrameOfEqualMembers) {
+  for (const char* form : {"{:.5e}", "single"}) {
+    const auto draw = [&](Seed seed) {
+      const Problem beam = network(3 * order_for(seed), 0, seed);
+      for (Index p = 1; p < beam.n / 3; ++p)
+        add_member(beam, p - 1, p, 1 + std::sin(double(seed)) / 2, 1.13e9, 1.75e7);
+      return saved_as(form, held_at(beam, {0, 1}, false));
+    };
+    EXPECT_EQ(count_of_others(false, fmt::format("a regular beam on a pin, as {}", form), draw), 0) << form;
+  }
+}
+
+// The first bends as easily as it slides. The second's numbers are multiples of 0.02.
+TEST(ShortNumbers, DoNotHoldAFrameThatHidesItsSlide) {
+  for (const auto& [seed, form] : {std::pair<Seed, const char*>{1087, "{:.5e}"}, {1058, "{:.8e}"}}) {
+    const Problem ladder = held_at(steel(true, order_for(seed) / 6 * 2 + 2, seed), {1, 31}, true);
+    EXPECT_NE(verdict_on(saved_as(form, ladder), seed), Verdict::solved) << seed;
+  }
+}
+
+TEST(ShortNumbers, OfAClampedFrameAreSolved) {
+  for (const char* form : {"{:.5e}", "{:.8e}", "single"}) {
+    const auto draw = [&](Seed seed) {
+      return saved_as(form, held_at(steel(true, 8 + 2 * Index(seed % 5), seed), {0, 1, 2, 3, 4, 5}, false));
+    };
+    EXPECT_EQ(count_of_others(true, fmt::format("a clamped ladder, as {}", form), draw), 0) << form;
+  }
+}
+
+TEST(ShortNumbers, OfAnExactCantileverAreSolvedHoweverSlenderItIs) {
+  for (const Index sections : {1, 3, 9000}) {
+    const auto draw = [&](Seed seed) {
+      const Problem beam = network(3 * order_for(seed), 0, seed);
+      std::mt19937_64 random(seed);
+      for (Index p = 1; p < beam.n / 3; ++p) {
+        const double bending = double(1000 + (seed + random() % sections) * 7919 % 9000) / 1000;
+        add_member(beam, p - 1, p, seed % 4 > 1 ? 0.5 : 2, 64 * bending, bending);
+      }
+      return held_at(beam, {0, 1, 2}, false);
+    };
+    EXPECT_EQ(count_of_others(true, fmt::format("a cantilever of {} sections", sections), draw), 0)
+        << sections;
+  }
+}
+
+}  // namespace
+}  // namespace farsolve::numeric
