@@ -7,7 +7,7 @@ add_library(farsolve_static STATIC $<TARGET_OBJECTS:c_objects>)
 set_target_properties(farsolve_static PROPERTIES OUTPUT_NAME farsolve)
 
 add_library(stand_in OBJECT clients/stand_in/factors.cpp clients/stand_in/marks.cpp clients/stand_in/memory_search.cpp
-            clients/stand_in/room.cpp)
+            clients/stand_in/linkage.cpp clients/stand_in/room.cpp)
 target_include_directories(stand_in PUBLIC .)
 set_target_properties(stand_in PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
 add_library(farsolve_lapack SHARED clients/lapack/lapacke.cpp clients/lapack/real_lapack.cpp clients/lapack/routines.cpp)

@@ -9,12 +9,15 @@
 #include <vector>
 
 #include "clients/stand_in/conventions.hpp"
+#include "clients/stand_in/linkage.hpp"
 
 // See keep_lapack.cpp. Nothing refers to it, so only a linker looks for it.
 asm(".globl lsamen_");
 
 namespace farsolve::lapack {
 namespace {
+
+using stand_in::Linkage;
 
 constexpr const char* kUsualLibraries[] = {"liblapack.so.3", "libflexiblas.so.3", "libopenblas.so.0",
                                            "liblapacke.so.3"};
@@ -48,45 +51,42 @@ std::vector<std::string> loaded_libraries() {
   return names;
 }
 
-const link_map* map_with(const void* address) {
-  Dl_info library;
-  link_map* map = nullptr;
-  return ::dladdr1(address, &library, reinterpret_cast<void**>(&map), RTLD_DL_LINKMAP) ? map : nullptr;
+// ILAVER writes three, and so shows how wide they are.
+Integers integers_beside(const void* routine) {
+  void* const ilaver = symbol_in(library_with(routine).dli_fname, "ilaver_");
+  int64_t major = -1, minor = -1, patch = -1;
+  if (ilaver) RealRoutine{.address = ilaver}(&major, &minor, &patch);
+  return {major < 0 ? 4 : 8};
 }
 
-// Those that a library's dynamic section has under this tag.
-std::vector<std::string_view> names_in(const link_map* library, int tag) {
-  std::vector<std::string_view> names;
-  uintptr_t strings = 0;
-  for (const auto* entry = library ? library->l_ld : nullptr; entry && entry->d_tag != DT_NULL; ++entry) {
-    if (entry->d_tag == DT_STRTAB) strings = entry->d_un.d_ptr;
-  }
-  if (strings == 0) return names;
-  if (strings < library->l_addr) strings += library->l_addr;
-  for (const auto* entry = library->l_ld; entry->d_tag != DT_NULL; ++entry) {
-    if (entry->d_tag == tag) names.push_back(reinterpret_cast<const char*>(strings + entry->d_un.d_val));
-  }
-  return names;
-}
-
-// Then the linker has dropped the caller's own LAPACK for ours, and this one has come with something else.
-bool is_anothers(const void* routine, const void* caller) {
-  const auto own_name = names_in(map_with(routine), DT_SONAME);
-  bool is_linked_with_us = false;
-  for (const std::string_view needed : names_in(map_with(caller), DT_NEEDED)) {
+// Whether the linker may have dropped the caller's own LAPACK for ours, so that this one says nothing about
+// its integers. A library such as OpenBLAS may be named for its BLAS alone, and a narrow BLAS happens to
+// serve wide integers too.
+bool may_be_anothers(const void* routine, const void* caller) {
+  const Linkage program(caller);
+  const auto own_name = Linkage(routine).names(DT_SONAME);
+  bool is_linked_with_us = false, is_named = own_name.empty();
+  for (const std::string_view needed : program.names(DT_NEEDED)) {
+    if (needed.find("lapack") != needed.npos && !needed.starts_with("libfarsolve")) return false;
     is_linked_with_us |= needed.starts_with("libfarsolve_lapack");
-    const bool is_lapack = needed.find("lapack") != needed.npos && !needed.starts_with("libfarsolve");
-    if (is_lapack || own_name.empty() || needed == own_name[0]) return false;
+    is_named = is_named || needed == own_name[0];
   }
-  return is_linked_with_us;
+  return is_linked_with_us && !(is_named && (program.is_by_gnu_ld() || integers_beside(routine).bytes == 8));
 }
 
 void* hidden_by_us(const std::string& symbol, const void* caller) {
   const char* const stated = std::getenv("FARSOLVE_LAPACK");
   if (void* const found = ::dlsym(RTLD_NEXT, symbol.c_str())) {
-    if (!is_anothers(found, caller)) return found;
-    if (stated && *stated) return symbol_in(stated, symbol, RTLD_LOCAL);
-    return has_guessed = true, found;
+    if (symbol.starts_with("LAPACKE_") || !may_be_anothers(found, caller)) return found;
+    if (!stated || !*stated) return has_guessed = true, found;
+    void* const wanted = symbol_in(stated, symbol, RTLD_LOCAL);
+    // Its inner calls would go to the one that is loaded.
+    if (wanted && integers_beside(wanted).bytes != integers_beside(found).bytes) {
+      stand_in::end_program("FARSOLVE_LAPACK",
+                            "the program has loaded a LAPACK with integers of another width; link it again "
+                            "with -Wl,--no-as-needed and its own LAPACK right after farsolve's library");
+    }
+    return wanted;
   }
   // A plug-in, such as a module of Python, keeps its LAPACK to itself.
   if (void* const found = symbol_in(library_with(caller).dli_fname, symbol)) return found;
@@ -101,14 +101,6 @@ void* hidden_by_us(const std::string& symbol, const void* caller) {
     if (void* const found = symbol_in(library, symbol, RTLD_LOCAL)) return found;
   }
   return nullptr;
-}
-
-// ILAVER writes three, and so shows how wide they are.
-Integers integers_beside(const void* routine) {
-  void* const ilaver = symbol_in(library_with(routine).dli_fname, "ilaver_");
-  int64_t major = -1, minor = -1, patch = -1;
-  if (ilaver) RealRoutine{.address = ilaver}(&major, &minor, &patch);
-  return {major < 0 ? 4 : 8};
 }
 
 }  // namespace
@@ -131,18 +123,22 @@ RealRoutine RealRoutine::find(const char* name, const void* caller) {
           address && from.dli_fbase == library_with(address).dli_fbase && !routine.starts_with("LAPACKE_")};
 }
 
-// A size of 64 bits is aligned, and its upper half has only its sign. One that is not so settles it.
-const RealRoutine& RealRoutine::suiting(std::initializer_list<const void*> sizes) const {
+// An integer of 64 bits is aligned, and a size's upper half has only its sign. One that is not so settles it.
+const RealRoutine& RealRoutine::suiting(std::initializer_list<const void*> sizes,
+                                        std::initializer_list<const void*> others) const {
   static std::atomic<bool> are_narrow = false;
-  const auto is_narrow = [](const void* size) {
-    return reinterpret_cast<uintptr_t>(size) % 8 != 0 || Integers{8}.read(size) != Integers{4}.read(size);
+  const auto is_unaligned = [](const void* number) { return reinterpret_cast<uintptr_t>(number) % 8 != 0; };
+  const auto is_narrow = [&](const void* size) {
+    return is_unaligned(size) || Integers{8}.read(size) != Integers{4}.read(size);
   };
   if (!is_a_guess || !address) return *this;
-  if (!are_narrow && std::ranges::any_of(sizes, is_narrow)) are_narrow = true;
+  if (!are_narrow && (std::ranges::any_of(others, is_unaligned) || std::ranges::any_of(sizes, is_narrow)))
+    are_narrow = true;
   if (are_narrow && integers.bytes == 4) return *this;
   stand_in::end_program(
       name,
-      "the program has no LAPACK of its own, so nothing shows how wide its integers are; link it "
+      "the linker may have dropped the program's LAPACK, and nothing shows how wide its integers are; link "
+      "it "
       "again with -Wl,--no-as-needed and LAPACK after farsolve's library, or name that in FARSOLVE_LAPACK");
 }
 

@@ -32,8 +32,10 @@ struct RealRoutine {
   }
   void operator()(auto... arguments) const { call<void>(arguments...); }
   [[noreturn]] void report_missing() const;
-  // Ends the program if its integers, such as these sizes, may be wider than the routine's.
-  const RealRoutine& suiting(std::initializer_list<const void*> sizes) const;
+  // Ends the program if its integers, such as these, may be wider than the routine's. The others are not
+  // read.
+  const RealRoutine& suiting(std::initializer_list<const void*> sizes,
+                             std::initializer_list<const void*> others) const;
   // By the caller's XERBLA, as LAPACK does for a bad argument.
   void raise_error(int64_t number) const;
 

@@ -24,7 +24,9 @@ using In = const void*;                // an integer
 using Out = void*;                     // one or more
 constexpr std::size_t kOneLetter = 1;  // Fortran passes a text's length after all the arguments
 
-int send_and_factor(const char* name, const farsolve_array& a, Marks marks, farsolve_job& job) {
+// Nothing, if A is left to the real library.
+std::optional<int> send_and_factor(const char* name, const farsolve_array& a, Marks marks,
+                                   farsolve_job& job) {
   const bool is_real = a.type == FARSOLVE_REAL || a.type == FARSOLVE_REAL_SINGLE;
   RoomWait room(name, a.rows);
   for (int rounds = 0;; ::sleep(1)) {
@@ -32,11 +34,12 @@ int send_and_factor(const char* name, const farsolve_array& a, Marks marks, fars
                    : farsolve_open_only_copy(marks.job_id().c_str(), a.rows,
                                              is_real ? FARSOLVE_REAL : FARSOLVE_COMPLEX, &job);
     if (code == FARSOLVE_OK) code = farsolve_set(job, "label", name);
+    if (code == FARSOLVE_OK) code = set_stated_entry_error(job);
     if (code == FARSOLVE_OK) code = farsolve_set(job, "keep", Factors::kKeep);
     if (code == FARSOLVE_OK) code = farsolve_lu_factor(job, a);
     if (code == FARSOLVE_OK) return code;
     const RoomWait::Advice advice = room.after(code, marks);
-    if (advice == RoomWait::Advice::give_up) return code;
+    if (advice == RoomWait::Advice::factor_here) return std::nullopt;
     if (advice == RoomWait::Advice::try_again) continue;
     const bool waits = is_outage(code) && Factors::were_ever_held();
     if (!waits && ((!is_outage(code) && !is_over_quota(code)) || ++rounds == kRounds))
@@ -45,15 +48,16 @@ int send_and_factor(const char* name, const farsolve_array& a, Marks marks, fars
   }
 }
 
-// Returns INFO. A is the third argument.
-int64_t factor(const RealRoutine& real, const farsolve_array& a, Out pivots) {
+// Returns INFO, or likewise nothing. A is the third argument.
+std::optional<int64_t> factor(const RealRoutine& real, const farsolve_array& a, Out pivots) {
   Factors::release_superseded();
   for (int64_t i = 0; i < a.rows; ++i) real.integers.write(pivots, 1, i);
   const Marks marks = Marks::fresh();
   farsolve_job job = 0;
-  int code = send_and_factor(real.name, a, marks, job);
+  const std::optional<int> sent = send_and_factor(real.name, a, marks, job);
+  if (!sent) return farsolve_close(job), std::nullopt;
   bool is_negative = false;
-  code = Factors::read_sign(real.name, job, code, is_negative);
+  int code = Factors::read_sign(real.name, job, *sent, is_negative);
   if (code == FARSOLVE_OK) real.integers.write(pivots, first_pivot(a.rows, is_negative));
   code = Factors::secure(real.name, job, code);
   const bool is_to_blame = code == FARSOLVE_INVALID && !is_finite(a);
@@ -104,11 +108,12 @@ struct Routines {
   void gesv(In n, In nrhs, T* a, In lda, Out pivots, T* b, In ldb, Out info) const {
     const farsolve_array matrix = array(a, n, n, lda), loads = array(b, n, nrhs, ldb);
     if (!is_large(matrix) || !is_legal(loads)) return real(n, nrhs, a, lda, pivots, b, ldb, info);
-    int64_t outcome = factor(real, matrix, pivots);
+    const std::optional<int64_t> factored = factor(real, matrix, pivots);
+    if (!factored) return drive(real, info, n, nrhs, a, lda, pivots, b, ldb, info);
+    int64_t outcome = *factored;
     // LAPACK solves nearly all that we call singular, so a program that ignores INFO would take B for x.
     if (outcome != 0) fill_with_nans(loads);
     if (outcome == 0 && loads.cols > 0) outcome = solve(real.name, 'N', matrix, 3, loads);
-    if (outcome == 0 && loads.cols > 0) Factors::note_as_spent(Marks::read(matrix));
     // numpy has given us a copy of its A, and throws the factors away.
     if (real.is_for_numpy) Factors::discard(matrix);
     report(real, info, outcome);
@@ -120,7 +125,8 @@ struct Routines {
     // verdict may refuse as too rough, and would take their NaNs for convergence.
     if (!is_large(matrix) || real.is_for_numpy || real.is_for_mixed_precision)
       return real(m, n, a, lda, pivots, info);
-    report(real, info, factor(real, matrix, pivots));
+    const std::optional<int64_t> outcome = factor(real, matrix, pivots);
+    outcome ? report(real, info, *outcome) : real(m, n, a, lda, pivots, info);
   }
 
   void getrs(const char* trans, In n, In nrhs, T* a, In lda, In pivots, T* b, In ldb, Out info) const {
@@ -196,37 +202,37 @@ struct Routines {
 }  // namespace
 
 // Octave's errors are exceptions, which pass through these.
-#define FARSOLVE_CALL(p, T, type, routine, ...) \
-  Routines<T, type>{FARSOLVE_REAL_ROUTINE(#p #routine).suiting({__VA_ARGS__})}.routine
+#define FARSOLVE_CALL(p, T, type, routine, more_integers, ...) \
+  Routines<T, type>{FARSOLVE_REAL_ROUTINE(#p #routine).suiting({__VA_ARGS__}, {info, more_integers})}.routine
 
-#define FARSOLVE_ROUTINES(p, T, Real, type)                                                                \
-  void p##gesv_(In n, In nrhs, T* a, In lda, Out ipiv, T* b, In ldb, Out info) {                           \
-    FARSOLVE_CALL(p, T, type, gesv, n, nrhs, lda, ldb)(n, nrhs, a, lda, ipiv, b, ldb, info);               \
-  }                                                                                                        \
-  void p##getrf_(In m, In n, T* a, In lda, Out ipiv, Out info) {                                           \
-    FARSOLVE_CALL(p, T, type, getrf, m, n, lda)(m, n, a, lda, ipiv, info);                                 \
-  }                                                                                                        \
-  void p##getrs_(const char* trans, In n, In nrhs, T* a, In lda, In ipiv, T* b, In ldb, Out info) {        \
-    FARSOLVE_CALL(p, T, type, getrs, n, nrhs, lda, ldb)(trans, n, nrhs, a, lda, ipiv, b, ldb, info);       \
-  }                                                                                                        \
-  void p##gecon_(const char* norm, In n, T* a, In lda, Real* anorm, Real* rcond, void* work, void* more,   \
-                 Out info) {                                                                               \
-    FARSOLVE_CALL(p, T, type, gecon, n, lda)(norm, n, a, lda, anorm, rcond, work, more, info);             \
-  }                                                                                                        \
-  void p##getri_(In n, T* a, In lda, In ipiv, void* work, In lwork, Out info) {                            \
-    FARSOLVE_CALL(p, T, type, getri, n, lda, lwork)(n, a, lda, ipiv, work, lwork, info);                   \
-  }                                                                                                        \
-  void p##gesvx_(In fact, In trans, In n, In nrhs, Out a, In lda, Out af, In ldaf, Out ipiv, Out equed,    \
-                 Out r, Out c, Out b, In ldb, Out x, In ldx, Out rcond, Out ferr, Out berr, Out work,      \
-                 Out more, Out info) {                                                                     \
-    drive(FARSOLVE_REAL_ROUTINE(#p "gesvx").suiting({n, nrhs, lda, ldaf, ldb, ldx}), info, fact, trans, n, \
-          nrhs, a, lda, af, ldaf, ipiv, equed, r, c, b, ldb, x, ldx, rcond, ferr, berr, work, more, info,  \
-          kOneLetter, kOneLetter, kOneLetter);                                                             \
-  }                                                                                                        \
-  void p##gerfs_(In trans, In n, In nrhs, In a, In lda, In af, In ldaf, In ipiv, In b, In ldb, Out x,      \
-                 In ldx, Out ferr, Out berr, Out work, Out more, Out info) {                               \
-    drive(FARSOLVE_REAL_ROUTINE(#p "gerfs").suiting({n, nrhs, lda, ldaf, ldb, ldx}), info, trans, n, nrhs, \
-          a, lda, af, ldaf, ipiv, b, ldb, x, ldx, ferr, berr, work, more, info, kOneLetter);               \
+#define FARSOLVE_ROUTINES(p, T, Real, type)                                                                  \
+  void p##gesv_(In n, In nrhs, T* a, In lda, Out ipiv, T* b, In ldb, Out info) {                             \
+    FARSOLVE_CALL(p, T, type, gesv, ipiv, n, nrhs, lda, ldb)(n, nrhs, a, lda, ipiv, b, ldb, info);           \
+  }                                                                                                          \
+  void p##getrf_(In m, In n, T* a, In lda, Out ipiv, Out info) {                                             \
+    FARSOLVE_CALL(p, T, type, getrf, ipiv, m, n, lda)(m, n, a, lda, ipiv, info);                             \
+  }                                                                                                          \
+  void p##getrs_(const char* trans, In n, In nrhs, T* a, In lda, In ipiv, T* b, In ldb, Out info) {          \
+    FARSOLVE_CALL(p, T, type, getrs, ipiv, n, nrhs, lda, ldb)(trans, n, nrhs, a, lda, ipiv, b, ldb, info);   \
+  }                                                                                                          \
+  void p##gecon_(const char* norm, In n, T* a, In lda, Real* anorm, Real* rcond, void* work, void* more,     \
+                 Out info) {                                                                                 \
+    FARSOLVE_CALL(p, T, type, gecon, nullptr, n, lda)(norm, n, a, lda, anorm, rcond, work, more, info);      \
+  }                                                                                                          \
+  void p##getri_(In n, T* a, In lda, In ipiv, void* work, In lwork, Out info) {                              \
+    FARSOLVE_CALL(p, T, type, getri, ipiv, n, lda, lwork)(n, a, lda, ipiv, work, lwork, info);               \
+  }                                                                                                          \
+  void p##gesvx_(In fact, In trans, In n, In nrhs, Out a, In lda, Out af, In ldaf, Out ipiv, Out equed,      \
+                 Out r, Out c, Out b, In ldb, Out x, In ldx, Out rcond, Out ferr, Out berr, Out work,        \
+                 Out more, Out info) {                                                                       \
+    drive(FARSOLVE_REAL_ROUTINE(#p "gesvx").suiting({n, nrhs, lda, ldaf, ldb, ldx}, {ipiv, info}), info,     \
+          fact, trans, n, nrhs, a, lda, af, ldaf, ipiv, equed, r, c, b, ldb, x, ldx, rcond, ferr, berr,      \
+          work, more, info, kOneLetter, kOneLetter, kOneLetter);                                             \
+  }                                                                                                          \
+  void p##gerfs_(In trans, In n, In nrhs, In a, In lda, In af, In ldaf, In ipiv, In b, In ldb, Out x,        \
+                 In ldx, Out ferr, Out berr, Out work, Out more, Out info) {                                 \
+    drive(FARSOLVE_REAL_ROUTINE(#p "gerfs").suiting({n, nrhs, lda, ldaf, ldb, ldx}, {ipiv, info}), info,     \
+          trans, n, nrhs, a, lda, af, ldaf, ipiv, b, ldb, x, ldx, ferr, berr, work, more, info, kOneLetter); \
   }
 
 #pragma GCC visibility push(default)

@@ -25,11 +25,13 @@ class CollectiveSolve {
   CollectiveSolve(const Grid& grid, const Submatrix& a, const Submatrix& b, const char* name)
       : grid_(grid), a_(a), b_(b), name_(name) {}
 
-  // These two return INFO. The first is p?gesv, or for a b without columns p?getrf.
-  int factor_and_solve() {
+  // These two return INFO. The first is p?gesv, or for a b without columns p?getrf. It returns nothing if A
+  // is left to the real library.
+  std::optional<int> factor_and_solve() {
     if (b_.cols > 0) keep_ = read_keep();
     int code = grid_.largest(make_room_for_b() ? FARSOLVE_OK : FARSOLVE_FAILED);
     if (code == FARSOLVE_OK) exchange_b(Way::to_root), code = send();
+    if (grid_.largest(trouble_ == Trouble::own_pins)) return farsolve_close(job_), std::nullopt;
     if (code == FARSOLVE_OK && b_.cols > 0) code = agree(grid_.is_root() ? download() : FARSOLVE_OK);
     code = grid_.largest(grid_.is_root() ? Factors::read_sign(name_, job_, code, is_negative_) : FARSOLVE_OK);
     is_negative_ = grid_.largest(is_negative_);
@@ -41,7 +43,6 @@ class CollectiveSolve {
     const int info = info_for(code);
     if (!grid_.is_root() || (wants_only_x && code == FARSOLVE_OK)) farsolve_close(std::exchange(job_, 0));
     Factors::conclude(code, marks_, a_.marked_share(grid_), a_.rows, job_);
-    if (b_.cols > 0 && keep_.empty()) Factors::note_as_spent(marks_);
     return info;
   }
 
@@ -60,7 +61,7 @@ class CollectiveSolve {
  private:
   static constexpr int kLongestRun = 128;
   enum class Way { to_root, from_root };
-  enum class Trouble { none, room, outage, passing, lasting };
+  enum class Trouble { none, room, outage, passing, lasting, own_pins };
 
   // The root's, since a launcher may not pass the variable on to every process.
   std::string read_keep() const {
@@ -82,7 +83,7 @@ class CollectiveSolve {
       // An outage that is waited out uses up no round, since what it has lost must then be sent again.
       const bool waits = trouble == Trouble::room || (trouble == Trouble::outage && b_.cols == 0 &&
                                                       grid_.largest(Factors::were_ever_held()));
-      if (code == FARSOLVE_OK || trouble == Trouble::lasting || (!waits && ++rounds == kRounds)) return code;
+      if (code == FARSOLVE_OK || trouble >= Trouble::lasting || (!waits && ++rounds == kRounds)) return code;
       if (grid_.is_root() && trouble != Trouble::room) say("trying again, and sending whatever is missing");
       if (code != FARSOLVE_INCOMPLETE) ::sleep(1);
     }
@@ -105,7 +106,7 @@ class CollectiveSolve {
     constexpr int kFinal = 100;
     if (code == FARSOLVE_OK) return grid_.largest(code) % kFinal;
     if (const RoomWait::Advice advice = room_.after(code, marks_); advice != RoomWait::Advice::none) {
-      trouble_ = advice == RoomWait::Advice::try_again ? Trouble::room : Trouble::lasting;
+      trouble_ = advice == RoomWait::Advice::try_again ? Trouble::room : Trouble::own_pins;
       return grid_.largest(code) % kFinal;
     }
     say(farsolve_message());
@@ -175,6 +176,7 @@ class CollectiveSolve {
       if (code == FARSOLVE_OK)
         code = farsolve_set(job_, "keep", keep_.empty() ? Factors::kKeep : keep_.c_str());
       if (code == FARSOLVE_OK) code = farsolve_set(job_, "label", name_);
+      if (code == FARSOLVE_OK && grid_.is_root()) code = stand_in::set_stated_entry_error(job_);
       if (code == FARSOLVE_OK) code = farsolve_set(job_, "stays", "yes");
       // Otherwise a p?getrs may follow, so A may be overwritten only once the cluster has saved it.
       if (code == FARSOLVE_OK && keep_ == "none") code = farsolve_set(job_, "until", "ended");

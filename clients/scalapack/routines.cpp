@@ -7,6 +7,7 @@
 
 #include "clients/scalapack/collective_solve.hpp"
 #include "clients/stand_in/driver.hpp"
+#include "clients/stand_in/linkage.hpp"
 
 namespace farsolve::scalapack {
 namespace {
@@ -32,21 +33,41 @@ int check_arguments(const char* name, const Grid& grid, const Submatrix& a, cons
   return -bad;
 }
 
-// With a b that has no columns, this is p?getrf.
-int gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) {
+// ScaLAPACK's routine of that name, which ours hides.
+void* hidden(const char* name) { return ::dlsym(RTLD_NEXT, (std::string(name) + '_').c_str()); }
+
+// A static ScaLAPACK has no routine left to take A. But it has none that calls ours either, so the program's
+// symbols show whether it can ever use an earlier matrix.
+bool unpin_what_cannot_be_used(const char* name, const Grid& grid) {
+  const bool may_solve = grid.largest(is_named_by_program("pdgetrs_") || is_named_by_program("pzgetrs_"));
+  if (grid.is_root()) {
+    say(name, may_solve ? "for that, ScaLAPACK must be linked as a shared library"
+                        : "ScaLAPACK is static, and the program has no p?getrs, so its pins end instead");
+  }
+  if (!may_solve) Factors::unpin_all();
+  return !may_solve;
+}
+
+// With a b that has no columns, this is p?getrf. Returns INFO, or nothing if A is left to ScaLAPACK.
+std::optional<int> gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) {
   if (a.layout.has_wide_integers())
     end_program(name, "its integers must have 32 bits, and this program's have 64");
   const Grid grid(a.layout.context);
   if (grid.row < 0) return -602;
   if (const int info = check_arguments(name, grid, a, b, 1); info != 0 || a.rows == 0) return info;
-  CollectiveSolve solve(grid, a, b, name);
-  const int info = solve.factor_and_solve();
+  std::optional<CollectiveSolve> solve(std::in_place, grid, a, b, name);
+  std::optional<int> outcome = solve->factor_and_solve();
+  if (!outcome && hidden(name)) return std::nullopt;
+  if (!outcome && unpin_what_cannot_be_used(name, grid))
+    outcome = solve.emplace(grid, a, b, name).factor_and_solve();
+  if (!outcome) Factors::conclude(FARSOLVE_UNAVAILABLE, {}, a.marked_share(grid), a.rows, 0);
+  const int info = outcome.value_or(kInfoFailed);
   // ScaLAPACK solves nearly all that we refuse, so a program that ignores INFO would take B for x.
   if (info != 0) fill_with_nans(b.share(grid));
   const Share rows = a.row_share(grid);
   std::fill(pivots + rows.first_local(), pivots + rows.end_local(), a.first_row);
   if (info == 0 && rows.index_of(rows.first_local()) == 0)
-    pivots[rows.first_local()] += first_pivot(a.rows, solve.is_negative()) - 1;
+    pivots[rows.first_local()] += first_pivot(a.rows, solve->is_negative()) - 1;
   return info;
 }
 
@@ -93,9 +114,6 @@ int getrs(const char* name, char trans, const Submatrix& a, const Submatrix& b) 
   return info;
 }
 
-// ScaLAPACK's routine of that name, which ours hides.
-void* hidden(const char* name) { return ::dlsym(RTLD_NEXT, (std::string(name) + '_').c_str()); }
-
 // The root decides, since a launcher may not pass FARSOLVE_FROM_N on to every process. One row has no swap to
 // give a sign.
 bool is_small(const char* name, int n, const int* descriptor, int64_t usual_from_n) {
@@ -130,14 +148,19 @@ void drive(const char* name, int& info, auto... arguments) {
                 In jb, const int* descb, int& info) {                                                        \
     if (n >= 0 && is_small(#p "gesv", n, desca, 0))                                                          \
       return pass_on(#p "gesv", &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info);             \
-    info = gesv(#p "gesv", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                      \
-                submatrix(#p, b, ib, jb, n, nrhs, descb));                                                   \
+    const auto outcome = gesv(#p "gesv", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                        \
+                              submatrix(#p, b, ib, jb, n, nrhs, descb));                                     \
+    if (!outcome)                                                                                            \
+      return drive(#p "gesv", info, &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info);         \
+    info = *outcome;                                                                                         \
   }                                                                                                          \
   void p##getrf_(In m, In n, double* a, In ia, In ja, const int* desca, int* ipiv, int& info) {              \
     if (m != n || is_small(#p "getrf", n, desca, kDefaultFromN) || Driver::is_running())                     \
       return pass_on(#p "getrf", &m, &n, a, &ia, &ja, desca, ipiv, &info);                                   \
-    info = gesv(#p "getrf", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                     \
-                submatrix(#p, a, ia, ja, n, 0, desca));                                                      \
+    const auto outcome = gesv(#p "getrf", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                       \
+                              submatrix(#p, a, ia, ja, n, 0, desca));                                        \
+    if (!outcome) return pass_on(#p "getrf", &m, &n, a, &ia, &ja, desca, ipiv, &info);                       \
+    info = *outcome;                                                                                         \
   }                                                                                                          \
   void p##getrs_(const char* trans, In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv,     \
                  double* b, In ib, In jb, const int* descb, int& info) {                                     \

@@ -54,6 +54,11 @@ inline std::optional<int64_t> stated_from_n() {
   return stated;
 }
 
+inline int set_stated_entry_error(farsolve_job job) {
+  const char* const stated = std::getenv("FARSOLVE_ENTRY_ERROR");
+  return stated && *stated ? farsolve_set(job, "entry_error", stated) : FARSOLVE_OK;
+}
+
 inline int info_for(int code) {
   return code == FARSOLVE_OK ? 0 : code == FARSOLVE_SINGULAR ? kInfoRefused : kInfoFailed;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <utility>
 
 #include "clients/c/calls/farsolve_calls.h"
 #include "clients/stand_in/conventions.hpp"
@@ -16,7 +17,7 @@ namespace {
 constexpr int64_t kLongestUnseen = 64;
 
 std::atomic<bool> has_held_any = false, has_failed = false;
-std::atomic<int64_t> factorisations = 0;
+std::atomic<int64_t> factorisations = 0, pins_ended = 0;
 std::mutex table_mutex;
 // They are never destroyed: other threads may outlive main(), and libfarsolve unpins what is left.
 auto& table = *new std::map<uint64_t, std::shared_ptr<Factors>>;  // by key
@@ -54,7 +55,7 @@ Factors::Factors(const farsolve_array& a, int64_t n, farsolve_job handle)
       used_at_(factorisations.load()) {}
 
 Factors::~Factors() {
-  if (process_ == ::getpid()) farsolve_close(handle_);
+  if (process_ == ::getpid()) farsolve_close(handle_), ++pins_ended;
 }
 
 int Factors::secure(const char* routine, farsolve_job handle, int code, bool pin_outlasts_program) {
@@ -122,7 +123,7 @@ std::shared_ptr<Factors> Factors::find(const char* routine, Marks marks, const f
     factors = is_found ? enter(marks, a, n, handle) : (farsolve_close(handle), nullptr);
   }
   if (!factors || factors->n_ != n || factors->type_ != a.type) return say(routine, kUnknownFactors), nullptr;
-  factors->used_at_ = factorisations.load(), factors->is_spent_ = false;
+  factors->used_at_ = factorisations.load();
   return factors;
 }
 
@@ -142,21 +143,9 @@ void Factors::release_superseded() try {
 } catch (const std::bad_alloc&) {  // they stay until the next time
 }
 
-void Factors::note_as_spent(Marks marks) {
-  if (const std::lock_guard lock(table_mutex); table.contains(marks.key))
-    table.at(marks.key)->is_spent_ = true;
-}
-
-bool Factors::unpin_a_spent_one(const char* routine) {
-  std::shared_ptr<Factors> oldest;  // its end waits for the cluster, and so comes after the lock's
-  const std::lock_guard lock(table_mutex);
-  for (const auto& [key, factors] : table) {
-    if (factors->is_spent_ && factors->process_ == ::getpid() &&
-        (!oldest || factors->used_at_ < oldest->used_at_))
-      oldest = factors;
-  }
-  if (oldest) say(routine, "to make room, the matrix of an earlier solve is no longer pinned");
-  return std::erase_if(table, [&](const auto& entry) { return entry.second == oldest; }) > 0;
+void Factors::unpin_all() {
+  // Their ends wait for the cluster, and so come after the lock's.
+  const auto all = (std::lock_guard(table_mutex), std::exchange(table, {}));
 }
 
 int64_t Factors::pinned_entries() {
@@ -165,6 +154,8 @@ int64_t Factors::pinned_entries() {
   for (const auto& [key, factors] : table) entries += factors->n_ * factors->n_;
   return entries;
 }
+
+int64_t Factors::ended_pins() { return pins_ended; }
 
 void Factors::discard(const farsolve_array& a) {
   if (!Marks::begin(a)) return;

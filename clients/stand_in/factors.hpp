@@ -17,7 +17,7 @@ namespace farsolve::stand_in {
 // So:
 //  1. A is overwritten only by conclude(), and only once the cluster has saved it.
 //  2. A matrix whose marks the program has seen is never deleted. It is pinned while they are in this
-//     process's memory, or a child that was forked meanwhile lives; but see RoomWait. After that it stays
+//     process's memory, or a child that was forked meanwhile lives. After that it stays
 //     while there is room, and a solve pins it again.
 class Factors {
  public:
@@ -37,11 +37,10 @@ class Factors {
   static std::shared_ptr<Factors> find(const char* routine, Marks marks, const farsolve_array& a, int64_t n);
   // Unpins those whose marks have left the memory.
   static void release_superseded();
-  // After a ?gesv, the matrix is *spent* until it is used again: most programs want only that x.
-  static void note_as_spent(Marks marks);
-  // The oldest, and says so. Returns whether there was one.
-  static bool unpin_a_spent_one(const char* routine);
+  // For a program that has no call to use them with.
+  static void unpin_all();
   static int64_t pinned_entries();
+  static int64_t ended_pins();
   // Deletes a matrix whose marks the program will never see.
   static void discard(const farsolve_array& a);
   // Then the program is set up rightly and well under way, and its factorisations wait through any outage.
@@ -64,7 +63,7 @@ class Factors {
   const farsolve_job handle_;
   const pid_t process_;  // whose handle it is
   std::atomic<int64_t> used_at_;
-  std::atomic<bool> has_warned_ = false, is_spent_ = false;
+  std::atomic<bool> has_warned_ = false;
 };
 
 }  // namespace farsolve::stand_in

@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 // The second is ample for the workers to hear of a pin's end.
 constexpr auto kTimeToConfirm = 3s, kTimeToFree = 12s;
 
+// A wait that was in vain is not repeated until another of the program's pins has ended.
+std::atomic<int64_t> ended_when_full = -1;
+
 void withdraw(Marks marks) {
   farsolve_job job = 0;
   if (farsolve_attach(marks.job_id().c_str(), &job) == FARSOLVE_OK) farsolve_delete(job), farsolve_close(job);
@@ -21,33 +24,30 @@ void withdraw(Marks marks) {
 
 }  // namespace
 
-bool RoomWait::has_lasted(Clock::duration time) {
+RoomWait::Advice RoomWait::beside_own_pins(Clock::duration patience, Marks marks) {
+  const int64_t ended = Factors::ended_pins();
   if (!stuck_since_) stuck_since_ = Clock::now();
-  return Clock::now() - *stuck_since_ >= time;
+  if (ended != ended_when_full && Clock::now() - *stuck_since_ < patience) return Advice::try_again;
+  say(routine_,
+      "the cluster has no room for A beside the matrices that are pinned, this program's among them, so A is "
+      "left to the real library. Free or reuse the arrays of factors that the program no longer needs, or "
+      "delete other jobs");
+  withdraw(marks);
+  ended_when_full = ended;
+  return Advice::factor_here;
 }
 
 RoomWait::Advice RoomWait::after(int code, Marks marks) {
   const char* const message = farsolve_message();
   if (is_over_quota(code) && std::strstr(message, "kept matrices"))
-    return has_lasted(kTimeToConfirm) && Factors::unpin_a_spent_one(routine_) ? Advice::try_again
-                                                                              : Advice::none;
+    return Factors::pinned_entries() > 0 ? beside_own_pins(kTimeToConfirm, marks) : Advice::none;
   if (code != FARSOLVE_UNAVAILABLE || !std::strstr(message, kNoRoomYet))
     return stuck_since_.reset(), Advice::none;
 
   if (!std::exchange(has_spoken_, true)) say(routine_, message);
   // Smaller pins are not what is in the way, and those of others may end.
-  if (std::strstr(message, kFilledByPins) && 4 * Factors::pinned_entries() >= n_ * n_) {
-    if (!has_lasted(has_unpinned_ ? kTimeToFree : kTimeToConfirm)) return Advice::try_again;
-    if (!Factors::unpin_a_spent_one(routine_)) {
-      if (!has_lasted(kTimeToFree)) return Advice::try_again;
-      say(routine_,
-          "the cluster has no room for A beside the matrices that are pinned, this program's among them. "
-          "Free "
-          "or reuse the arrays of factors that it no longer needs, or delete other jobs");
-      return withdraw(marks), Advice::give_up;
-    }
-    has_unpinned_ = true;
-  }
+  if (std::strstr(message, kFilledByPins) && 4 * Factors::pinned_entries() >= n_ * n_)
+    return beside_own_pins(kTimeToFree, marks);
   return stuck_since_.reset(), Advice::try_again;
 }
 

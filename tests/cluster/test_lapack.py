@@ -154,3 +154,30 @@ def test_a_sweep_that_is_under_way_waits_for_the_quorum(new_cluster: NewCluster,
         while jobs()[0]["matrix"]["pinned"]:  # the first was let go during the outage
             sleep(0.5)
         """, cluster.config)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="glibc allocates a thread's variables")
+def test_after_dlopen_a_small_factorisation_needs_no_memory(scratch: Path) -> None:
+    (scratch / "p.c").write_text("""
+        #include <dlfcn.h>
+        void* __libc_malloc(size_t size);
+        volatile int exhausted;
+        void* malloc(size_t size) { return exhausted ? 0 : __libc_malloc(size); }
+        int main(int count, char** words) {
+          dlopen("liblapack.so.3", RTLD_NOW);
+          void (*dgetrf)() = dlsym(dlopen(words[1], RTLD_NOW), "dgetrf_");
+          int n = 0, lda = 1, pivot, info;
+          double a;
+          return exhausted = 1, dgetrf(&n, &n, &a, &lda, &pivot, &info), info;
+        }""")
+    run(scratch, f"cc p.c; ./a.out {LIB}/libfarsolve_lapack.so")
+
+
+def test_a_program_can_vouch_for_its_numbers(cluster: Cluster, scratch: Path) -> None:
+    run_python(scratch, """
+        a[:, 7] *= 1e-17
+        assert sl.lapack.dgesv(a, x)[-1] == -2000
+        os.environ["FARSOLVE_ENTRY_ERROR"] = "0"
+        *_, found, info = sl.lapack.dgesv(a, x)
+        assert info == 0 and np.allclose(a @ found, x)
+        """, cluster.config)

@@ -73,14 +73,20 @@ def test_a_second_process_takes_the_pin_over_when_the_first_ends(cluster: Cluste
     user.watch(job["id"], lambda job: not job["matrix"]["pinned"])
 
 
-def test_a_program_whose_own_pins_fill_the_disks_is_told_so(new_cluster: NewCluster, scratch: Path) -> None:
+@pytest.mark.parametrize("short", ["disks", "quota"])
+def test_a_program_whose_own_pins_leave_no_room_goes_on_and_loses_no_matrix(
+        new_cluster: NewCluster, scratch: Path, short: str) -> None:
+    cluster = new_cluster(workers=4, settings={"disk_mb": 30})
     assert "this program's among them" in run_python(scratch, """
-        kept = []
-        while not kept or kept[-1][2] == 0:
-            kept.append(sl.lapack.dgetrf(a := random.standard_normal((900, 900))))
-        assert kept[-1][2] == -1000 and (kept[-1][0] == a).all()
-        assert [job["matrix"]["pinned"] for job in jobs()] == (len(kept) - 1) * [True]
-        """, new_cluster(workers=4, settings={"disk_mb": 30}).config)
+        a, x = random.standard_normal((1400, 1400)) + 90 * np.eye(1400), np.ones(1400)
+        kept = [sl.lapack.dgesv(k * a, k * a @ x) for k in range(1, 7)]
+        assert all(info == 0 and np.allclose(found, x) for *_, found, info in kept)
+        kept.append(sl.lu_factor(7 * a))
+        for k, each in enumerate(kept, 1):
+            assert np.allclose(sl.lu_solve(each[:2], k * a @ x), x)
+        sent = sum(np.isnan(each[0][0, 0]) for each in kept)
+        assert 0 < sent < 6 and [job["matrix"]["pinned"] for job in jobs()] == sent * [True]
+        """, (cluster if short == "disks" else new_user(cluster, max_stored_gb=0.035)).config)
 
 
 def test_a_loop_over_more_matrices_than_disks_or_quota_hold_goes_on(new_cluster: NewCluster,
@@ -159,6 +165,34 @@ def test_the_lapack_that_comes_with_a_blas_does_not_pass_for_one_that_the_linker
     libraries = "-lfarsolve_lapack -l:liblapack64.so.3 -Wl,--no-as-needed -lblas"
     stopped = run(scratch, f"{build} {libraries}; ./a.out", 2, FARSOLVE_FROM_N=99)
     assert not stopped.stdout and "--no-as-needed" in stopped.stderr
+
+
+def test_openblas_does_not_pass_for_a_lapack_that_the_linker_has_dropped(scratch: Path) -> None:
+    build = f"gfortran {CALLERS}/determinant.f90 {RELINKED} -lfarsolve_lapack"
+    wide = "-fuse-ld=gold -fdefault-integer-8 -l:liblapack64.so.3"
+    stopped = run(scratch, f"{build} {wide} -Wl,--no-as-needed -lopenblas; ./a.out", 2, FARSOLVE_FROM_N=99)
+    assert not stopped.stdout and "--no-as-needed" in stopped.stderr
+    assert not run(scratch, "./a.out", 2, FARSOLVE_FROM_N=99, FARSOLVE_LAPACK="liblapack64.so.3").stdout
+    assert run(scratch, f"{build} -fuse-ld=bfd -lopenblas; ./a.out", FARSOLVE_FROM_N=99).stdout == SIGNS
+    assert run(scratch, f"{build} -fuse-ld=gold -Wl,--no-as-needed -lopenblas; ./a.out", FARSOLVE_FROM_N=99,
+               FARSOLVE_LAPACK="libopenblas.so.0").stdout == SIGNS
+
+
+def either_width(flags: str) -> str:
+    return f"cc -O2 -s -fuse-ld=gold {CALLERS}/either_width.c {RELINKED} -lfarsolve_lapack {flags}"
+
+
+def test_sound_programs_of_either_width_can_be_the_same_file(scratch: Path) -> None:
+    run(scratch, f"{either_width('-DINTEGER=int -llapack -o narrow')};"
+                 f"{either_width('-DINTEGER=long -l:liblapack64.so.3 -o wide')}; cmp narrow wide")
+    assert not run(scratch, "./wide", 2).stdout
+
+
+@pytest.mark.parametrize("place", [1, pytest.param(0, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a program with 64-bit integers is the same file"))])
+def test_a_narrow_program_whose_lapack_was_dropped_is_served(scratch: Path, place: int) -> None:
+    build = either_width(f"-DINTEGER=int -DINFO_AT={place} -llapack")
+    assert run(scratch, f"{build}; ./a.out").stdout.rstrip("\0") == "\2\0\0\0\2"
 
 
 def test_the_pivots_give_the_sign_of_the_determinant(cluster: Cluster, scratch: Path) -> None:

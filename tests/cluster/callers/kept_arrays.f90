@@ -1,8 +1,9 @@
 ! Calls PDGESV for so many matrices of an order, on a grid with so many rows, and keeps them all. Every other
 ! one has a negative determinant. It prints INFO, whether x is right, and that sign as counted in two ways.
+! A fourth argument is their first row and column. ScaLAPACK itself needs that to begin a block.
 program kept_arrays
   implicit none
-  integer, parameter :: first = 2
+  integer :: first = 2
   integer :: sizes(3), n, m, rank, ranks, grid, rows, cols, row, col, da(9), db(9), info, i, j, k, flips(2)
   integer, allocatable :: pivots(:), down(:), across(:)
   integer, external :: numroc, indxl2g
@@ -13,6 +14,8 @@ program kept_arrays
     call get_command_argument(i, word)
     read (word, *) sizes(i)
   end do
+  call get_command_argument(4, word)
+  if (word /= "") read (word, *) first
   n = sizes(2)
   m = n + first - 1
   call blacs_pinfo(rank, ranks)
