@@ -246,6 +246,8 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     if (std::from_chars(value.data(), end, entry_error).ptr != end || !check_entry_error(entry_error))
       refuse("entry_error is a number from 0 to under 1, such as 1e-6, and not '{}'", value);
     if (std::exchange(submission_.entry_error, entry_error) != entry_error) awaits_commit_ = true;
+  } else if (option == "was_single") {  // for farsolve.m
+    submission_.rounding_of_blocks = kFloat32Rounding;
   } else if (option == "transpose") {
     parse_trans(value).value();
     submission_.transpose = value != "N";

@@ -16,7 +16,7 @@ function [x, job] = farsolve(A, b, varargin)
 %     panel_width  columns per step
 %     transpose    'N' for A\B, 'T' for A.'\B, or 'C' for A'\B
 %     scales       a vector of each unknown's typical size, if they have very different units
-%     entry_error  the relative error of A's and B's entries. By default it is eps of their class.
+%     entry_error  the relative error of A's and B's entries. It is at least eps of their class, unless it is 0.
 %     keep         for how long A stays stored after the job's end, such as '7d', or 'none'
 %     label        your own words for the job
 %
@@ -27,21 +27,16 @@ function [x, job] = farsolve(A, b, varargin)
   [id, options] = split_options(varargin);
   check_input(A, b);
   find_gateway();
-  is_single = false;
   loads = as_loads(b, ~isreal(b));  % before a job is opened, which a refusal would leave behind
   if ischar(A)
     handle = call('open_on', id, A);
   else
-    [A, is_complex, class_of_a] = as_rows(A);
-    is_single = strcmp(class_of_a, 'single');
+    [A, is_complex] = as_rows(A);
     handle = call('open', id, int64(size(b, 1)), type_of(is_complex));
   end
   closer = onCleanup(@() attempt('close', handle));
   set_option(handle, 'stays', 'yes');
   set_option(handle, 'until', 'ended');
-  if is_single
-    set_option(handle, 'entry_error', double(eps('single')));
-  end
   for k = 1:2:numel(options)
     set_option(handle, options{k:k + 1});
   end
@@ -64,14 +59,13 @@ function check_input(A, b)
   end
 end
 
-function [rows_of, is_complex, class_of_a] = as_rows(A)
+function [rows_of, is_complex] = as_rows(A)
   if isa(A, 'function_handle')
     [rows_of, sample] = deal(A, A(1));
   else
     [rows_of, sample] = deal(@(rows) A(rows, :), A);
   end
   is_complex = ~isreal(sample);
-  class_of_a = class(sample);
 end
 
 % It waits a second at a time, so that Ctrl-C is heard, and through any outage.

@@ -33,6 +33,9 @@ function [code, message] = put_rows(handle, rows_of, is_complex, n)
       error('farsolve:invalid', 'farsolve: A(%d:%d) must be %d x %d, and real if A(1) is', first, rows(end), ...
             numel(rows), n);
     end
+    if isa(block, 'single')
+      set_option(handle, 'was_single', 'yes');
+    end
     [code, message] = attempt('put', handle, as_numbers(block, is_complex), type_of(is_complex), int64(first - 1));
     if code ~= 0
       return

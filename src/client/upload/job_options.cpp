@@ -36,6 +36,7 @@ Json options_of(const Submission& submission) {
                   {"conjugate", submission.conjugate}};
   if (!submission.keep.empty()) options["keep"] = submission.keep;
   if (submission.entry_error) options["entry_error"] = *submission.entry_error;
+  if (submission.rounding_of_blocks > 0) options["matrix_rounding"] = submission.rounding_of_blocks;
   if (submission.wants_sign) options["determinant_sign"] = true;
   if (submission.rhs) {
     options["rhs_is_vector"] = submission.rhs->is_vector();

@@ -68,8 +68,9 @@ struct Submission {
   // Equal only for the same numbers, so that a repetition keeps the shares that were made during an earlier
   // try.
   std::string origin = {};
-  bool was_admitted = false;  // a BlockUpload has made the job
-  bool wants_sign = false;    // of the determinant
+  bool was_admitted = false;      // a BlockUpload has made the job
+  double rounding_of_blocks = 0;  // that A had, before its blocks were widened to float64
+  bool wants_sign = false;        // of the determinant
 };
 
 // Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged, or

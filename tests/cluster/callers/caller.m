@@ -16,6 +16,11 @@ assert(farsolve(@(rows) R(rows, :), 1i * b(:, 1), 'transpose', 'T'), double(R).'
 [~, coarse] = farsolve(R, b, 'run', 'first', 'keep', '1h');
 assert(coarse.matrix.kept_until_s > 0);
 assert(coarse.entry_error, 2^-23, 1e-20);
+[~, later] = farsolve(coarse.id, b, 'entry_error', 1e-14);
+[~, understated] = farsolve(R, b, 'entry_error', 1e-14);
+[~, mixed] = farsolve(@(rows) cast(R(rows, :), merge(isscalar(rows), 'double', 'single')), b);
+assert([later.entry_error, understated.entry_error, mixed.entry_error], 2^-23 * [1, 1, 1], 1e-20);
+fail("farsolve_lu_solve(farsolve_lu_factor(single([1, 1; 1, 1 + 2^-23]), 'entry_error', 1e-14), [1; 0])", 'not determined');
 [~, coarse] = farsolve(R, b, 'entry_error', 1e-5);
 [~, later] = farsolve(coarse.id, single(b));
 assert(later.entry_error, 1e-5, 1e-20);
