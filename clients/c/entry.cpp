@@ -1,5 +1,6 @@
 #include "clients/c/entry.hpp"
 
+#include <cxxabi.h>
 #include <openssl/crypto.h>
 
 #include <atomic>
@@ -11,7 +12,15 @@
 namespace farsolve::c_library {
 namespace {
 
-std::atomic<bool> has_lost_openssl = false;
+std::atomic<bool> has_lost_openssl = false, is_exiting = false;
+
+// The program's remaining destructors may wait for a thread that is in a call, so they run first, while that
+// can still end.
+void before_openssls_cleanup() {
+  has_lost_openssl = true;
+  if (is_exiting) abi::__cxa_finalize(nullptr);
+  halt_other_threads();
+}
 
 enum ThreadState : std::uintptr_t { kPrepared = 1, kLackedMemory = 2 };
 
@@ -40,6 +49,8 @@ bool lacked_memory() noexcept { return state() & kLackedMemory; }
 
 void note_lack_of_memory() noexcept { set_state(state() | kLackedMemory); }
 
+void note_exit() noexcept { is_exiting = true; }
+
 void prepare_process() {
   check(!has_lost_openssl, "the program is exiting, and has closed OpenSSL; make this call before that");
   const ForkGuard guard;
@@ -48,7 +59,7 @@ void prepare_process() {
     // A program may exit while blocks are being sent, and those threads use OpenSSL. It hears only its
     // first user on whether to clean up then, who may be another.
     OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-    if (!OPENSSL_atexit([] { has_lost_openssl = true, halt_other_threads(); })) throw std::bad_alloc();
+    if (!OPENSSL_atexit(before_openssls_cleanup)) throw std::bad_alloc();
     // Beast would make its table of names on first use, under no guard.
     boost::beast::http::to_string(boost::beast::http::field::host);
     return true;

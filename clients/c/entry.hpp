@@ -30,6 +30,9 @@ inline void check(bool holds, const char* otherwise) {
 // Before the first connection. It does its work once.
 void prepare_process();
 
+// From a handler of exit(). It comes before OpenSSL's, if that has one.
+void note_exit() noexcept;
+
 // Returns once no other thread is under a ForkGuard. Each then stays at its next one until the process ends.
 void halt_other_threads();
 

@@ -9,6 +9,7 @@
 
 #include "client/held/factor.hpp"
 #include "client/jobs.hpp"
+#include "clients/c/entry.hpp"
 #include "clients/c/forked_children.hpp"
 #include "core/api/keep.hpp"
 #include "core/fork_guard.hpp"
@@ -17,6 +18,7 @@ namespace farsolve::c_library {
 namespace {
 
 constexpr Seconds kTimeToPart{5}, kLookForChildren{0.25}, kLookAtPin{10}, kLongestRetry{60};
+constexpr Seconds kUntilFirstPin{3};  // a handle that is attached for one solve leaves the job alone
 // Of the time for which the matrix is pinned.
 constexpr double kUntilRenewal = 1.0 / 4, kUntilRetry = 1.0 / 100;
 
@@ -26,7 +28,8 @@ class Lease {
 
   void run() noexcept {
     std::unique_lock lock(mutex_);
-    Instant due = in(kUntilRenewal * time_), look_at = in(has_pinned_ ? kLookAtPin : Seconds(0));
+    Instant due = in(terms_.is_attached ? kUntilFirstPin : kUntilRenewal * time_),
+            look_at = in(has_pinned_ ? kLookAtPin : Seconds(0));
     while (!changed_.wait_until(lock, has_pinned_ ? std::min(due, look_at) : look_at,
                                 [this] { return is_ending_; })) {
       // Several processes may hold a stand-in's matrix, and the first to end takes the pin along.
@@ -39,7 +42,8 @@ class Lease {
       if (takes_over && due <= in(kLongestRetry)) look_at = due;  // it was refused
       lock.lock();
     }
-    if (!has_pinned_) parting_ = Parting::nothing;
+    if (!has_pinned_ || (terms_.is_attached && !has_renewed_ && parting_ == Parting::expire))
+      parting_ = Parting::nothing;
     lock.unlock();
     while (parting_ == Parting::unpin && children_->may_live()) {
       let_the_caller_go();
@@ -93,7 +97,16 @@ class Lease {
 
   // Returns when to do it again.
   Instant renew(const auto& connect) {
-    const auto ask = [&] { client::pin(*connect(), terms_.id, terms_.input, {terms_.keep, true}).value(); };
+    const auto ask = [&] {
+      // What was only a cache costs no quota, and stays one.
+      if (terms_.is_attached && !has_renewed_ &&
+          client::status(*connect(), terms_.id, {}, terms_.input)->at("matrix").at("pinned") == false)
+        return;
+      const auto pinned = client::pin(*connect(), terms_.id, terms_.input, {terms_.keep, true});
+      has_renewed_ |= bool(pinned);
+      // One that is attached may be a reader's, who cannot pin.
+      if (!pinned && (!terms_.is_attached || pinned.error().code == Code::unavailable)) pinned.value();
+    };
     return in(succeeds(ask) ? kUntilRenewal * time_ : std::min(kUntilRetry * time_, kLongestRetry));
   }
 
@@ -112,7 +125,7 @@ class Lease {
   const Connect connect_;
   const Seconds time_{parse_keep(terms_.keep).value()};
   const std::shared_ptr<client::Failover> renewer_ = connect_();
-  bool has_pinned_ = terms_.has_pinned;
+  bool has_pinned_ = terms_.has_pinned, has_renewed_ = false;
 
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -141,6 +154,7 @@ void end_all(const Leases& leases) {
 }
 
 void end_at_exit() noexcept try {
+  note_exit();
   Leases all;
   with_leases([&](Leases& leases) { all.swap(leases); });
   end_all(all);
@@ -159,6 +173,7 @@ void end_at_exit() noexcept try {
 void take_lease(const std::string& name, const LeaseTerms& terms, const Connect& connect) {
   const auto lease = std::make_shared<Lease>(terms, connect);
   with_leases([&](Leases& leases) {
+    if (leases.contains(name) && terms.is_attached) return;
     if (leases.contains(name)) return leases[name]->set_parting(terms.parting);
     lease->set_parting(terms.parting);
     Leases entry{{name, lease}};

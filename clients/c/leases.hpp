@@ -23,9 +23,16 @@ struct LeaseTerms {
   std::string keep;
   Parting parting;
   bool has_pinned = true;  // if not, it leaves any pin to the process that has, and takes over at its end
+  bool is_attached = false;
 };
 
-// If there is one of that name already, it only gets the new parting. Throws Failure.
+// For a job that another handle has factored. The pin is short, so that it hardly outlasts this one.
+inline LeaseTerms terms_of_attached(const std::string& id, const std::string& input) {
+  return {id, input, "10m", Parting::expire, true, true};
+}
+
+// If there is one of that name already, it only gets the new parting, unless the terms are of an attached
+// handle. Throws Failure.
 void take_lease(const std::string& name, const LeaseTerms& terms, const Connect& connect);
 // Waits a few seconds at most for the parting. Returns whether there was such a lease.
 bool end_lease(const std::string& name, std::optional<Parting> parting = {});

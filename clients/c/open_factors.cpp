@@ -90,6 +90,7 @@ client::HeldAnswer OpenJob::solve(const client::RowSource& b, Trans trans) {
                    "or on a job from farsolve_open_on"});
   }
   client::HeldAnswer answer = client::solve_held(cluster_, matrix, b, trans);
+  if (!(std::lock_guard(mutex_), held_)) lease(terms_of_attached(id_, matrix.input));
   const std::lock_guard lock(mutex_);
   held_ = matrix;
   return answer;

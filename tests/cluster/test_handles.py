@@ -161,6 +161,13 @@ def test_after_dlopen_a_thread_needs_no_memory_for_the_librarys_variables(scratc
                           shell=True, cwd=scratch)
 
 
+def test_a_program_can_join_a_working_thread_at_its_exit(cluster: Cluster, scratch: Path) -> None:
+    source, library = Path(__file__).with_name("callers"), program().parents[1] / "lib/libfarsolve.so"
+    done = subprocess.run(f"cc {source}/joins_at_exit.c -lssl && FARSOLVE_CONFIG={cluster.config} "
+                          f"timeout 120 ./a.out {library}", shell=True, cwd=scratch, stdout=subprocess.PIPE)
+    assert (done.returncode, done.stdout) == (7, b"joined\n")
+
+
 def test_a_thread_that_has_used_the_library_can_end_after_openssls_cleanup(scratch: Path) -> None:
     (scratch / "p.c").write_text("""
         #include <dlfcn.h>

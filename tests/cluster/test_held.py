@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import signal
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -12,7 +13,7 @@ import c_library
 import numpy as np
 import pytest
 import scipy.linalg
-from common import BAD_INPUT, NO_SUCH_JOB, Example, new_id
+from common import BAD_INPUT, NO_SUCH_JOB, Example, NewCluster, new_id
 
 import farsolve
 from farsolve_lab import Cluster, issued, wait_until
@@ -129,6 +130,44 @@ def test_the_pin_of_a_crashed_program_lapses_and_leaves_a_cache(cluster: Cluster
     wait_until(lambda: not cluster.status(name)["matrix"]["pinned"], "the pin to lapse", every_s=1)
     assert np.allclose(farsolve.lu_attach(name).solve(np.ones(50)), 1)
     assert cluster.status(name)["matrix"] == {"stored": True, "pinned": False, "kept_until_s": None}
+
+
+def test_the_matrix_of_a_crashed_program_is_freed_once_its_room_is_needed(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4, settings={"disk_mb": 30})
+    script = ("import farsolve, numpy, os; lu = farsolve.lu_factor(numpy.eye(1900) + 1, keep='2s');"
+              "print(lu.id, flush=True); os._exit(0)")
+    name = subprocess.check_output([sys.executable, "-c", script], text=True,
+                                   env=os.environ | {"FARSOLVE_CONFIG": str(cluster.config)}).strip()
+    client = farsolve.Client(cluster.config)
+    with client.lu_factor(np.eye(1900) + 2):
+        wait_until(lambda: not cluster.status(name)["matrix"]["stored"], "the matrix to go", every_s=1)
+    with pytest.raises(farsolve.NoSuchJob):
+        client.lu_attach(name).solve(np.ones(1900))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pin does not name its holders")
+def test_one_holders_end_leaves_a_named_matrix_to_another_that_stands_still(cluster: Cluster) -> None:
+    script = (f"import farsolve, numpy; lu = farsolve.lu_factor(numpy.eye(5), id='{(name := new_id())}',"
+              "keep='3s'); print(flush=True); input(); print(lu.solve(numpy.ones(5)).sum())")
+    words = [sys.executable, "-c", script]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as first:
+        assert first.stdout and first.stdout.readline()
+        first.send_signal(signal.SIGSTOP)
+        try:
+            subprocess.run(words, input=b"\n", check=True)
+            wait_until(lambda: not cluster.status(name)["matrix"]["pinned"], "the pin to lapse", every_s=1)
+            assert cluster.status(name)["matrix"]["stored"]
+        finally:
+            first.send_signal(signal.SIGCONT)
+        assert float(first.communicate("\n")[0]) == 5
+
+
+def test_an_attached_handle_renews_the_pin_that_it_finds(cluster: Cluster) -> None:
+    job = farsolve.submit(np.eye(5), np.ones(5), keep="5m")
+    first = job.wait().document["matrix"]["kept_until_s"]
+    lu = farsolve.lu_attach(job.id)
+    cluster.watch(job.id, lambda later: later["matrix"]["kept_until_s"] > first + 200, every_s=1)
+    assert lu.solve(np.ones(5)).sum() == 5
 
 
 @pytest.mark.parametrize("dtype", [float, np.complex64])

@@ -264,6 +264,12 @@ Json lu_solve(Call& call, const Json& request) {
   return {{"matrix", matrix.document()}, {"warning", answer.warning}, {"failed_job", answer.failed_job}};
 }
 
+Json hold_attached(Call& call, const Json& request) {
+  take_lease(text(request, "lease"), terms_of_attached(text(request, "id"), text(request, "input")),
+             std::bind_front(&Client::connect, call.client().shared_from_this()));
+  return {};
+}
+
 Json free_own(Call&, const Json& request) { return end_lease(text(request, "lease")); }
 
 Json cancel(Call& call, const Json& request) {
@@ -301,6 +307,7 @@ constexpr std::pair<std::string_view, Json (*)(Call&, const Json&)> kOperations[
     {"group", group},
     {"factor", factor},
     {"lu_solve", lu_solve},
+    {"hold", hold_attached},
     {"end_lease", free_own}};
 
 }  // namespace

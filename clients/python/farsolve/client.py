@@ -16,7 +16,7 @@ from . import library
 from .arrays import Array, travels_as
 from .deadline import Deadline
 from .errors import IdTaken, InvalidInput, concerning
-from .factors import Factors, factor, factors_of
+from .factors import Factors, factor, hold
 from .group import Group
 from .inputs import Matrix, Numbers, open_columns, open_loads, open_matrix
 from .job import (Job, Method, Precision, acknowledge, check_none_is_empty, job_of, job_options,
@@ -129,7 +129,7 @@ class Client:
 
     def lu_attach(self, id: str, *, timeout: float | None = None) -> Factors:
         """As farsolve.lu_attach."""
-        return factors_of(self._session, Job(self._session, id).wait(timeout).document)
+        return hold(self._session, Job(self._session, id).wait(timeout).document)
 
     def group(self, name: str) -> Group:
         """Your jobs that were submitted with this group. Another user's is OWNER/NAME."""

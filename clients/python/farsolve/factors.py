@@ -99,6 +99,14 @@ def factors_of(session: Session, job: Json) -> Factors:
     return Factors(session, job)
 
 
+def hold(session: Session, job: Json) -> Factors:
+    factors, lease = factors_of(session, job), session.call("new_id")
+    weakref.finalize(factors, _end_lease, session, lease).atexit = False
+    if "/" not in factors.id:  # only its owner decides how long it stays
+        session.call("hold", lease=lease, id=factors.id, input=job["input_sha256"])
+    return factors
+
+
 def factor(session: Session, id: str | None, sources: dict[str, Source], options: Json,
            deadline: Deadline) -> Factors:
     lease = session.call("new_id")
