@@ -500,3 +500,10 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2560 [Data must take more room while many workers are down](2560-data-must-take-more-room-while-many-workers-are-down.md)
 - 2561 [A forced recovery gave caches up that an import brought back](2561-a-forced-recovery-gave-caches-up-that-an-import-brought-back.md)
 - 2562 [A lost pinned patch was shown as stored and could not be sent again](2562-a-lost-pinned-patch-was-shown-as-stored-and-could-not-be-sent-again.md)
+- 2650 [OpenBLAS passed for a LAPACK that the linker had dropped](2650-openblas-passed-for-a-dropped-lapack.md)
+- 2651 [The matrices of earlier `?gesv` calls gave way on full disks](2651-earlier-matrices-gave-way.md)
+- 2652 [Larger noise, and noise in many lines, passed for a unit](2652-noise-is-told-by-its-form.md)
+- 2653 [A rounded frame that could turn got an x, and an exact cantilever got none](2653-rounded-frames.md)
+- 2654 [In Octave, a stated error lowered that of a single A](2654-octave-lowered-the-error-of-a-single.md)
+- 2655 [An attached handle lost its matrix](2655-an-attached-handle-lost-its-matrix.md)
+- 2656 [A program that joined a working thread at its exit never ended](2656-a-working-thread-could-not-be-joined.md)
