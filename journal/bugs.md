@@ -507,3 +507,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2654 [In Octave, a stated error lowered that of a single A](2654-octave-lowered-the-error-of-a-single.md)
 - 2655 [An attached handle lost its matrix](2655-an-attached-handle-lost-its-matrix.md)
 - 2656 [A program that joined a working thread at its exit never ended](2656-a-working-thread-could-not-be-joined.md)
+- 2563 [Uploaded rows were evicted after two idle minutes](2563-uploaded-rows-were-evicted-after-two-idle-minutes.md)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
+#include "control/jobs/flushed_rows.hpp"
 #include "control/jobs/job_table.hpp"
 #include "control/jobs/provisional.hpp"
 #include "core/api/patched_matrix.hpp"
@@ -25,6 +26,7 @@ bool is_of_dropped_upload(const BucketName& bucket, const pb::Job& job) {
 Retention of_upload(const BucketName& name, const pb::JobRecord& record, const Settings& settings) {
   const pb::Job& job = record.job();
   if (!record.has_job() || job.state() != pb::UPLOADING) return Retention::drop;
+  if (keeps_flushed_rows(job, name.upload)) return Retention::keep;
   if (!holds_room(job.claim()) && !awaits_more_room(job)) return Retention::cache;
   // The job goes by its latest upload, whose senders say nothing for another's.
   const auto own = std::ranges::find(job.uploads(), name.upload, &pb::Upload::number);

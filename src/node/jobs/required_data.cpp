@@ -1,8 +1,8 @@
 #include "node/jobs/required_data.hpp"
 
+#include "control/jobs/flushed_rows.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/parts.hpp"
-#include "core/api/run.hpp"
 #include "node/jobs/job_cache.hpp"
 #include "node/jobs/records.hpp"
 #include "node/jobs/shape.hpp"
@@ -50,8 +50,7 @@ std::vector<pb::StoreRequired> flushed_to(const pb::Job& job) {
     if (!check_shape({parts.n, 1, parts.dtype})) continue;
     const std::string name = store::upload_name(job.id(), parts, upload.number());
     if (job.sent_in_pieces()) required.emplace_back().set_bucket(std::string(store::kStripesOf) + name);
-    // Only in such a run can a commit take the parts of a sender that has left.
-    if (!is_issued_run(upload.run()) || !control::holds_room(job.claim())) continue;
+    if (!control::keeps_flushed_rows(job, upload.number())) continue;
     required.emplace_back().set_bucket(
         fmt::format("{}{}/{}", store::kPartsOf, name, bucket_name("matrix", job.id(), upload.number())));
   }

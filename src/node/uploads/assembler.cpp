@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "control/jobs/flushed_rows.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/memory_shortage.hpp"
@@ -77,7 +78,8 @@ bool are_needed(const UploadKey& upload, control::JobTable& table, Disk& disk, c
     if (!takes_parts(job.value()) ||
         std::ranges::count(control::input_buckets(job.value()), upload.bucket()) == 0)
       return false;
-    if (control::holds_room(job->claim())) return true;
+    if (control::holds_room(job->claim()) || control::keeps_flushed_rows(job.value(), upload.number))
+      return true;
     Bytes parity = 0;
     for (const auto& [stripe, held] : fragments.of(upload.name()))
       parity += round_up(held.file_size, kPageSize);

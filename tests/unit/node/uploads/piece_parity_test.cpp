@@ -241,6 +241,38 @@ TEST_F(FlushedColumns, TheCountIsExpectedToFailToShowThoseThatAMajorityOfTheDisk
   });
 }
 
+class FlushedAndIdle : public FlushedColumns, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(AsRowsOrColumns, FlushedAndIdle, testing::Bool());
+
+TEST_P(FlushedAndIdle, OutliveTheirClaimOnShortDisks) {
+  cluster.run([&] {
+    (GetParam() ? cluster.upload("a1", system) : put_half(0)).value();
+    const auto lapse = [](pb::Job& job) {
+      return job.mutable_claim()->set_state(pb::Claim::LAPSED), Status();
+    };
+    cluster.at("a1", [&](Worker& worker) { return worker.table().update("job", lapse); }).value();
+    for (world::Node& node : cluster.world.nodes())
+      node.drive().set_taken_by_others(node.drive().space().free - kGiB);
+    sleep_for(Seconds(300));
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, AnUploadThatHasGivenWayIsExpectedToFailToKeepThem) {
+  cluster.run([&] {
+    put_half(0).value();
+    const auto give_way = [](pb::Job& job) {
+      job.mutable_claim()->set_state(pb::Claim::WAITING);
+      return job.mutable_claim()->set_stalled_at_s(this_runtime().cluster_time_s()), Status();
+    };
+    cluster.at("a1", [&](Worker& worker) { return worker.table().update("job", give_way); }).value();
+    for (world::Node& node : cluster.world.nodes())
+      node.drive().set_taken_by_others(node.drive().space().free);
+    sleep_for(Seconds(300));
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(fragments(), 0), "fragments");
+  });
+}
+
 TEST_F(FlushedColumns, LeaveNoParityBehindInTheirParts) {
   cluster.run([&] {
     put_half(0).value();

@@ -245,9 +245,21 @@ TEST_F(WaitingPieces, NorWhenItAsksAgainAfterALapse) {
   });
 }
 
-TEST_F(WaitingPieces, OfAnIdleUploadMakeWayForAnotherUser) {
+TEST_F(WaitingPieces, OfAnIdleUploadOutliveAnotherUsersWishForTheirRoom) {
   cluster.run([&] {
     leave_pieces();
+    EXPECT_FALSE(is_taken(System("bob/job", kOrder, 1)));
+    Status finished;
+    EXPECT_TRUE(world::eventually([&] { return sleep_for(Seconds(2)), (finished = finish()).ok(); }))
+        << finished.error().message;
+    EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1)));
+  });
+}
+
+TEST_F(WaitingPieces, OfAnIdleUploadMakeWayForAnotherUserOnceItExpires) {
+  cluster.run([&] {
+    leave_pieces();
+    sleep_for(Seconds(cluster.settings.upload_expiry_s + 90));  // and the looks that find it so
     EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1)));
   });
 }
