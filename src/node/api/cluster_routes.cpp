@@ -14,7 +14,7 @@ namespace farsolve::node {
 namespace {
 
 constexpr Index kHandoversAtOnce = 64;
-constexpr Seconds kTimeToLookAtHandover{2}, kTimeToHandOver{8};
+constexpr Seconds kTimeToLookAtHandover{2}, kTimeToHandOver{8}, kTimeToCatchUp{2};
 
 std::set<std::string> names_in(const HttpRequest& request, const std::string& list) {
   std::set<std::string> names;
@@ -89,6 +89,9 @@ std::map<std::string, ClusterLog::Handover> Api::hand_over_logs(const std::set<s
 }
 
 HttpReply Api::cluster(const HttpRequest&) {
+  // Another worker may just have confirmed a drain or a removal. Without voters, what is known will do.
+  if (worker_.members().quorum().held())
+    race({[&] { std::ignore = worker_.members().refresh(); }, [] { sleep_for(kTimeToCatchUp); }}).value();
   Json document = cluster_document(worker_);
   std::set<std::string> drained;
   for (const Json& node : document["nodes"]) {
