@@ -46,11 +46,13 @@ groups:
           runbook: docs/runbook.md#farsolvenovotertospare
 
       - alert: FarsolveNoWorkerToSpare
-        expr: max(farsolve_spare_workers) <= 0 and sum(min by (site) (farsolve_workers{state="down"})) > 0
+        expr: >-
+          max(farsolve_spare_workers) < 0 or
+          max(farsolve_spare_workers) == 0 and sum(min by (site) (farsolve_workers{state="down"})) > 0
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: So many workers are down that no job or result can be stored, now or with one more.
+          summary: Too few workers or sites are live to store a job, now or after one more crash.
           runbook: docs/runbook.md#farsolvenoworkertospare
 
       - alert: FarsolveVoterDown

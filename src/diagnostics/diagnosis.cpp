@@ -148,6 +148,13 @@ class Diagnosis {
   void check_layout() {
     SiteSizes sizes;
     for (const Worker& worker : found_.workers) ++sizes[worker.member.site];
+    if (sizes.size() == 1 && found_.quorum.held()) {
+      findings.push_back({problem,
+                          "sites",
+                          {},
+                          fmt::format("Only site {} has workers, so no job is taken", sizes.begin()->first),
+                          "Data must be at two sites. Start workers at another."});
+    }
     if (const Status takes_jobs = check_may_take_jobs(sizes); !takes_jobs) {
       findings.push_back({problem,
                           "sites",

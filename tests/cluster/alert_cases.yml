@@ -59,3 +59,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="FarsolveNoVoterToSpare"}', value: 1}
           - {labels: '{alertname="FarsolveNoWorkerToSpare"}', value: 1}
+  - interval: 1m  # no job is taken, though nobody is down
+    input_series:
+      - {series: 'farsolve_quorum{job="farsolve"}', values: 1+0x20}
+      - {series: 'farsolve_workers{site="a", state="down"}', values: 0+0x20}
+      - {series: farsolve_spare_workers, values: 0+0x10 -1+0x10}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing", severity="page"}
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="FarsolveNoWorkerToSpare"}', value: 1}

@@ -39,3 +39,16 @@ def test_the_doctor_and_the_metrics_tell_of_just_the_nodes_that_the_cluster_has(
     cluster.restart(*cluster.voters())
     wait_until(awaits_recovery, "the metrics to tell of the recovery")
     wait_until(lambda: examined() == truth, "the doctor to answer meanwhile")
+
+
+def test_no_worker_is_spare_if_only_one_site_has_any(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers_per_site="2,1,1")
+    large = cluster.workers("site1")
+
+    def has_spare(count: int) -> bool:
+        line = f"\nfarsolve_spare_workers {count}\n".encode()
+        return any(line in cluster.request("GET", "/metrics", via=worker).body for worker in large)
+
+    wait_until(lambda: has_spare(1), "the metrics to count one worker outside the large site as needed")
+    cluster.stop(*set(cluster.workers()) - set(large))
+    wait_until(lambda: has_spare(-1), "them to miss it")

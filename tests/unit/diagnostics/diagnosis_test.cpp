@@ -55,6 +55,14 @@ TEST(Diagnosis, ASiteThatIsTooLargeForNewJobsIsAProblem) {
   EXPECT_THAT(findings[0].what, testing::HasSubstr("site0 has too many of the workers, 700 of 1000"));
 }
 
+TEST(Diagnosis, WorkersAtOneSiteOnlyAreAProblem) {
+  Examination found = uneven_but_sound();
+  for (WorkerReadings& worker : found.workers) worker.member.site = "site0";
+  const std::vector<Finding> findings = diagnose(found);
+  ASSERT_THAT(findings, ElementsAre(Field(&Finding::severity, Severity::problem)));
+  EXPECT_THAT(findings[0].what, testing::HasSubstr("Only site site0 has workers"));
+}
+
 TEST(Diagnosis, ProblemsComeBeforeWarnings) {
   Examination found = uneven_but_sound();
   found.protection.under_protected = 5;

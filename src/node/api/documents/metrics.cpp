@@ -10,6 +10,7 @@
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
+#include "core/site_sizes.hpp"
 #include "net/tls/authority.hpp"
 #include "node/api/documents/documents.hpp"
 #include "node/api/documents/resource_meter.hpp"
@@ -60,16 +61,22 @@ void add_expiries(Page& page, Worker& worker) {
     add(expiry_s, {{"voter", voter}});
 }
 
+// Negative whenever the workers, or the sites that they are at, do not suffice for a new job.
 Index spare_workers(const ClusterView& cluster) {
   std::vector<Member> workers;
   for (const WorkerView& worker : cluster.workers) workers.push_back(worker.member);
   std::ranges::sort(workers, {}, &Member::name);
+  const bool takes_jobs = check_may_take_jobs(site_sizes(workers)).ok();
   const store::ClusterMap map(std::move(workers));
-  return std::ssize(map.live()) - store::least_live(map);
+  const std::vector<Member> live = map.live();
+  Index spare = std::ssize(live) - store::least_live(map);
+  for (const auto& [site, size] : site_sizes(live)) spare = std::min(spare, std::ssize(live) - size - 1);
+  return takes_jobs ? spare : std::min<Index>(spare, -1);
 }
 
 void add_nodes(Page& page, const ClusterView& cluster) {
-  page.add("farsolve_spare_workers", "Live workers, less those that it takes to store a job.",
+  page.add("farsolve_spare_workers",
+           "Workers that may yet crash, at any sites, with jobs still taken. Negative if none is taken.",
            spare_workers(cluster));
   for (const std::string& site : cluster.sites) {
     for (const char* state : {"idle", "busy", "straggling", "draining", "down"}) {
