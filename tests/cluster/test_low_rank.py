@@ -336,7 +336,7 @@ def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(
                     holds.hold("dam", stops[0][0]) if stops else holds.release("dam")
             return bool(job["state"] == "solved")
 
-        return cluster.watch("dam", has_ended, timeout_s=600)
+        return cluster.watch("dam", has_ended)
 
     # One status takes as long as a whole phase, so eight watchers take turns.
     with ThreadPoolExecutor(8) as threads:

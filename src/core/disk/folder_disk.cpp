@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <chrono>
 
 #include "core/disk/disk_accounting.hpp"
 #include "core/probe.hpp"
@@ -18,6 +19,9 @@ namespace fs = std::filesystem;
 constexpr Bytes kLargeStretch = kMiB;
 // The page cache is sampled so often in a stretch that is to be read, and in the rest of its set.
 constexpr Bytes kFineStep = 512 * kKiB, kCoarseStep = 8 * kMiB;
+// Beside a read that takes so long, the processor's cache saves nothing, and it is the calls that count.
+constexpr std::chrono::milliseconds kSlowRead{250};
+constexpr Bytes kReadFromSlowDisk = 8 * kMiB;
 
 template <class Action>
 auto throwing_failures(Action action) {
@@ -177,13 +181,24 @@ Status FolderDisk::scan(const std::string& path, Bytes offset, Bytes size, Bytes
       return;
     }
     if (way == Way::copied) open.read_ahead(offset, size);
-    const Buffer memory = Buffer::allocate(std::min(size, stride));
-    for (Bytes done = 0; done < size; done += stride) {
-      const Buffer stretch = memory.slice(0, std::min(stride, size - done));
-      open.read_into(offset + done, stretch);
-      scanner(done, stretch);
-    }
+    scan_copies(open, offset, size, stride, scanner);
   });
+}
+
+void FolderDisk::scan_copies(PosixFile& file, Bytes offset, Bytes size, Bytes stride,
+                             const Scanner& scanner) {
+  Buffer memory;
+  for (Bytes done = 0; done < size;) {
+    const Bytes length =
+        std::min(last_read_was_slow_ ? round_up(kReadFromSlowDisk, stride) : stride, size - done);
+    if (memory.size() < length) memory = Buffer::allocate(length);
+    const auto began = std::chrono::steady_clock::now();
+    file.read_into(offset + done, memory.slice(0, length));
+    last_read_was_slow_ = std::chrono::steady_clock::now() - began > kSlowRead;
+    for (Bytes at = 0; at < length; at += stride)
+      scanner(done + at, memory.slice(at, std::min(stride, length - at)));
+    done += length;
+  }
 }
 
 Status FolderDisk::read_ahead(const std::string& path, Bytes offset, Bytes size) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -44,6 +45,7 @@ class FolderDisk final : public Disk {
   enum class Way { copied, mapped, past_the_cache };
 
   Way way_to_read(const PosixFile& open, const std::filesystem::path& file, Bytes offset, Bytes size) const;
+  void scan_copies(PosixFile& file, Bytes offset, Bytes size, Bytes stride, const Scanner& scanner);
   std::filesystem::path locate(const std::string& path) const;
   void make_folders_above(const std::filesystem::path& file);
   void sync_data(const std::filesystem::path& file);
@@ -53,6 +55,7 @@ class FolderDisk final : public Disk {
   const std::shared_ptr<DiskAccounting> accounting_;
   const std::function<Bytes()> cache_size_;
   bool maps_ = true;
+  std::atomic<bool> last_read_was_slow_ = false;  // of a scan
   std::mutex folders_mutex_;
   std::set<std::filesystem::path> durable_folders_;  // whose own names have been synced
 };

@@ -9,6 +9,10 @@
 namespace farsolve::store {
 namespace {
 
+// A disk that takes so long for a call reads through such a gap sooner than it answers another.
+constexpr Seconds kSlowScan{0.5};
+constexpr Bytes kGapOnSlowDisk = 2 * kMiB;
+
 // Space comes back a segment at a time, and an index is rewritten whole.
 constexpr Bytes kSegmentSize = 128 * kMiB;
 constexpr Index kSegmentRecords = 2048;
@@ -310,11 +314,14 @@ bool LocalStore::scan_some(const BlockId& id, Bytes stride, std::span<const Inde
     if (!scan_between(0, slot.label.size / stride, seen) || seen.back() != slot.label.checksum) return false;
     return sums = std::move(seen), true;
   }
+  Index widest_gap = 0;
   for (std::size_t first = 0, end = 1; first < wanted.size(); first = end++) {
-    while (end < wanted.size() && wanted[end] == wanted[end - 1] + 1) ++end;
+    while (end < wanted.size() && wanted[end] - wanted[end - 1] - 1 <= widest_gap) ++end;
+    const Instant began = now();
     std::vector seen{sums[wanted[first]]};
     if (!scan_between(wanted[first], wanted[end - 1] + 1, seen) || seen.back() != sums[wanted[end - 1] + 1])
       return false;
+    widest_gap = now() - began > kSlowScan ? kGapOnSlowDisk / stride : 0;
   }
   return true;
 }
