@@ -473,6 +473,20 @@ TEST(Simulation, AJobThatIsPausedOrLeavesAWorkerOutIsSolvedInTheEnd) {
 }
 
 // See journal/0880, 0882, 0883, 0951 and 1555.
+// Which rival wins depends on every timer. Here each has an id of its own, and so gets its verdict.
+TEST(Simulation, RefusesNoneOfTheSoundSystemsThatWereOnceRivals) {
+  Campaign campaign{.first = 166, .last = 166};
+  campaign.draw = [](Seed seed, Index workers) {
+    Scenario scenario = Scenario::draw_rivals(seed, workers);
+    for (Index number = 0; ClientTask & task : scenario.client_tasks) {
+      if (task.id == "job") task.id += std::to_string(++number);
+      task.withdrawal = ClientTask::Withdrawal::none;
+    }
+    return scenario;
+  };
+  EXPECT_TRUE(campaign.run().failures.empty());
+}
+
 TEST(Simulation, KeepsEveryPromiseOnSeedsThatOnceFailed) {
   using Case = std::pair<decltype(&Scenario::draw), Seed>;
   for (const auto& [draw, seed] :
@@ -481,7 +495,8 @@ TEST(Simulation, KeepsEveryPromiseOnSeedsThatOnceFailed) {
         Case(Scenario::draw_models, 7100045), Case(Scenario::draw_patches, 7301042),
         Case(Scenario::draw_patches, 7301098), Case(Scenario::draw_bad_links, 7302185),
         Case(Scenario::draw_patches, 7400006), Case(Scenario::draw_models, 7401036),
-        Case(Scenario::draw_directed_fault, 7202041), Case(Scenario::draw_models, 17601001)}) {
+        Case(Scenario::draw_directed_fault, 7202041), Case(Scenario::draw_models, 17601001),
+        Case(Scenario::draw_bad_links, 17570042), Case(Scenario::draw_coarse_copy, 17562041)}) {
     Campaign campaign{.first = seed, .last = seed};
     campaign.draw = draw;
     EXPECT_TRUE(campaign.run().failures.empty()) << seed;

@@ -1,4 +1,5 @@
 // Many small jobs, and load cases on one matrix, in virtual time.
+#include "control/etcd/keys.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -78,6 +79,36 @@ TEST_F(SmallJobs, FortyTakeLittleLongerThanOne) {
       EXPECT_EQ(solve(names[i % names.size()], system).state(), pb::SOLVED);
     }).value();
     EXPECT_LT(Seconds(now() - began).count(), 4);
+  });
+}
+
+// Epochs are numbered in the order in which jobs are let in, which their coordinators' clocks do not show.
+TEST_F(SmallJobs, AtMostTwoOfABusyUsersStartWhileALightUsersWaits) {
+  cluster.run([&] {
+    constexpr Index kBusy = 20, kLight = 12;
+    std::vector<Epoch> busy;
+    std::vector<std::pair<Epoch, Epoch>> waits;
+    const auto latest_epoch = [](Worker& worker) {
+      return worker.etcd().commit({.reads = {{control::KeyRange::only(control::kEpochKey)}}});
+    };
+    for_each_index(kBusy + kLight, kBusy + kLight, [&](Index i) {
+      const std::string& via = names[i % names.size()];
+      System system(std::to_string(i), 8, i);
+      system.submission.user = i < kBusy ? "busy" : fmt::format("light{}", i);
+      system.submission.options.set_panel_width(4);  // which asks for all workers
+      if (i < kBusy) return busy.push_back(solve(via, system).first_epoch());
+      sleep_for(Seconds(0.7 * double(i - kBusy)));
+      submit(via, system, numbers_of(system)).value();
+      const Epoch before = std::atoll(cluster.at(via, latest_epoch)->single(0).value.c_str());
+      waits.emplace_back(before, await(via, system.submission.job_id).first_epoch());
+    }).value();
+    Index most = 0;
+    for (const auto& wait : waits) {
+      const auto is_within = [&](Epoch epoch) { return wait.first < epoch && epoch < wait.second; };
+      most = std::max<Index>(most, std::ranges::count_if(busy, is_within));
+    }
+    EXPECT_GE(most, 1) << "nobody waited";
+    EXPECT_LE(most, 2);
   });
 }
 
