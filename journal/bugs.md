@@ -508,3 +508,8 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2655 [An attached handle lost its matrix](2655-an-attached-handle-lost-its-matrix.md)
 - 2656 [A program that joined a working thread at its exit never ended](2656-a-working-thread-could-not-be-joined.md)
 - 2563 [Uploaded rows were evicted after two idle minutes](2563-uploaded-rows-were-evicted-after-two-idle-minutes.md)
+- 2700 [The Slurm script awaited a cluster that needed its worker](2700-the-slurm-script-awaited-a-cluster-that-needed-its-worker.md)
+- 2701 [Nothing paged when only one site had workers](2701-nothing-paged-when-only-one-site-had-workers.md)
+- 2702 [A slow disk was asked for each row](2702-a-slow-disk-was-asked-for-each-row.md)
+- 2703 [A removed worker could still be listed](2703-a-removed-worker-could-still-be-listed.md)
+- 2704 [What is left of the weakened tests](2704-what-is-left-of-the-weakened-tests.md)

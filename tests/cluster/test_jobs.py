@@ -25,6 +25,7 @@ def random_system(folder: Path, n: int, *rhs_shape: int) -> System:
 def occupy(cluster: Cluster, example: Example) -> Json:
     """Starts a job of thousands of wide-area rounds, which runs until it is cancelled."""
     job = cluster.submit(example("random", 4000), panel_width=1)
+    holds.hold(job["id"], "refining")
     return cluster.watch(job["id"], lambda job: job["state"] == "running")
 
 

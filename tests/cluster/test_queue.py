@@ -13,6 +13,7 @@ def started(cluster: Cluster, job_id: str) -> Json:
 
 def start_endless(cluster: Cluster, example: Example, job_id: str, user: str = "ann") -> None:
     """Thousands of wide-area rounds on all workers, until it is cancelled."""
+    holds.hold(job_id, "refining")  # the rounds take no longer on a busy machine, but all else does
     cluster.submit(example("random", 4000), id=job_id, panel_width=1, user=user)
     started(cluster, job_id)
 

@@ -10,7 +10,7 @@ namespace farsolve::store {
 namespace {
 
 // A disk that takes so long for a call reads through such a gap sooner than it answers another.
-constexpr Seconds kSlowScan{0.5};
+constexpr Seconds kSlowScan{0.5}, kSlownessRemembered{10};
 constexpr Bytes kGapOnSlowDisk = 2 * kMiB;
 
 // Space comes back a segment at a time, and an index is rewritten whole.
@@ -314,14 +314,16 @@ bool LocalStore::scan_some(const BlockId& id, Bytes stride, std::span<const Inde
     if (!scan_between(0, slot.label.size / stride, seen) || seen.back() != slot.label.checksum) return false;
     return sums = std::move(seen), true;
   }
-  Index widest_gap = 0;
   for (std::size_t first = 0, end = 1; first < wanted.size(); first = end++) {
+    const bool is_slow = now() < scans_slow_until_;
+    const Index widest_gap = is_slow ? kGapOnSlowDisk / stride : 0;
     while (end < wanted.size() && wanted[end] - wanted[end - 1] - 1 <= widest_gap) ++end;
     const Instant began = now();
     std::vector seen{sums[wanted[first]]};
     if (!scan_between(wanted[first], wanted[end - 1] + 1, seen) || seen.back() != sums[wanted[end - 1] + 1])
       return false;
-    widest_gap = now() - began > kSlowScan ? kGapOnSlowDisk / stride : 0;
+    // A call with gaps proves nothing: they may be what made it slow.
+    if (!is_slow && now() - began > kSlowScan) scans_slow_until_ = now() + kSlownessRemembered;
   }
   return true;
 }

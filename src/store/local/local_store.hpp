@@ -154,6 +154,7 @@ class LocalStore {
 
   Runtime& runtime_;
   Disk& disk_;
+  Instant scans_slow_until_{};
   const Index most_appenders_;
   std::map<std::string, Bucket> buckets_;
   std::map<SegmentName, std::shared_ptr<Segment>> segments_;  // that have records

@@ -95,6 +95,7 @@ struct BadSegments final : Disk {
     return disk.write(path, offset, std::move(pieces), reuse);
   }
   Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride, const Scanner& to) override {
+    if (scan_takes > Seconds(0)) sleep_for(scan_takes);
     return disk.scan(path, offset, size, stride, to);
   }
   Status sync(const std::string& path) override { return disk.sync(path); }
@@ -114,7 +115,31 @@ struct BadSegments final : Disk {
   std::optional<Code> failure;
   std::string first_readable = "~";
   std::string unexamined;  // the ending of the files whose size is unknown
+  Seconds scan_takes{};
 };
+
+TEST(LocalStore, DoesNotAskASlowDiskForEachOfManyStretches) {
+  Machine machine;
+  const auto body = [&] {
+    BadSegments disk(machine.node.disk());
+    LocalStore local_store(machine.node.runtime(), disk);
+    local_store.open().value();
+    const LoadedPiece written = piece(0, 2000);
+    local_store.write(written).value();
+    std::vector<std::uint64_t> sums;
+    std::vector<Index> wanted, seen;
+    const auto note = [&](Bytes offset, const Buffer&) { seen.push_back(offset / 20); };
+    ASSERT_TRUE(local_store.scan_some(written.piece.block, 20, wanted, sums, note));
+
+    for (Index stretch = 1; stretch < 100; stretch += 3) wanted.push_back(stretch);
+    disk.scan_takes = Seconds(1);
+    const Instant began = now();
+    EXPECT_TRUE(local_store.scan_some(written.piece.block, 20, wanted, sums, note));
+    EXPECT_LT(Seconds(now() - began).count(), 3);
+    EXPECT_EQ(seen, wanted);
+  };
+  machine.world.run([&] { machine.node.try_run(body).value(); });
+}
 
 std::uint64_t call_roll(world::Node& node) {
   return node.rpc().call<pb::StoreMark>(node.address(), pb::StoreRollCall(), Seconds(10))->message.mark();
