@@ -14,7 +14,7 @@ With the disks slow from the ordering on, which is the test's worst case and mor
 |---|---|
 | large reads only, and each scan finds the slowness for itself | 189 |
 | the disk remembers it, and each request finds for itself whether to skip gaps | 94, 103 |
-| both remember | RESULTS |
+| both remember | 71, 72 |
 
 **Tests.** That one, with its 120 s, and `LocalStore.DoesNotAskASlowDiskForEachOfManyStretches`.
 
