@@ -513,3 +513,5 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2702 [A slow disk was asked for each row](2702-a-slow-disk-was-asked-for-each-row.md)
 - 2703 [A removed worker could still be listed](2703-a-removed-worker-could-still-be-listed.md)
 - 2704 [What is left of the weakened tests](2704-what-is-left-of-the-weakened-tests.md)
+- 2511 [An outage counted against imported pins](2511-an-outage-counted-against-imported-pins.md)
+- 2512 [A doubt ended by an old roster](2512-a-doubt-ended-by-an-old-roster.md)

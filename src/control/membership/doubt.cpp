@@ -27,6 +27,20 @@ Names strike_imported_disks(UnreadDisks& unread, const Survey& survey, const Nam
   return heard;
 }
 
+// The survivors' roster may be from before the cluster grew. The imported disks know who came since.
+pb::Doubt with_later_members(UnreadDisks& unread, const Survey& survey, const FoundingPlan& plan,
+                             const Names& imported) {
+  pb::Doubt doubt = survey.latest.root().doubt();
+  for (const std::string& witness : imported) {
+    const Roster roster = roster_in(survey.answers.at(witness).standing().roster());
+    for (const std::string& name : Electorate(roster).all_but({})) {
+      const bool is_out = !plan.roster.contains(name) || plan.roster.at(name).given_up();
+      if (is_out && unread[name].empty()) doubt.add_unheard(name), unread[name].push_back(doubt.since());
+    }
+  }
+  return doubt;
+}
+
 std::optional<pb::Doubt> next_doubt(pb::Doubt doubt, Ballot generation, const FoundingPlan& plan,
                                     const Orders& orders, const Names& imported) {
   std::multiset<std::string> unheard(doubt.unheard().begin(), doubt.unheard().end());  // once for each disk
@@ -91,7 +105,8 @@ void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, c
   UnreadDisks unread;
   for (const pb::UnreadDisk& disk : earlier.unread_disks()) unread[disk.worker()].push_back(disk.before());
   const Names imported = strike_imported_disks(unread, survey, orders.imports);
-  if (const auto doubt = next_doubt(earlier.doubt(), generation, plan, orders, imported))
+  if (const auto doubt =
+          next_doubt(with_later_members(unread, survey, plan, imported), generation, plan, orders, imported))
     *root.mutable_doubt() = *doubt;
 
   note_absences(root, earlier, plan);

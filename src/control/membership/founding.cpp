@@ -112,11 +112,12 @@ std::vector<pb::EndedShare> shares_ended_in(const Answers& answers) {
   return all;
 }
 
-// The median, since a minority may have been down for long, or have had a wrong clock.
-double served_at_s_by(const Answers& answers, const Names& except) {
+// The median, since a minority may have been down for long, or have had a wrong clock. In an import, of the
+// imported.
+double served_at_s_by(const Answers& answers, const Names& imports) {
   std::vector<double> times_s;
   for (const auto& [name, answer] : answers) {
-    if (!except.contains(name) && answer.standing().served_at_s() > 0)
+    if ((imports.empty() || imports.contains(name)) && answer.standing().served_at_s() > 0)
       times_s.push_back(answer.standing().served_at_s());
   }
   std::ranges::sort(times_s);
@@ -252,8 +253,7 @@ Survey Founder::survey(const Outcome& seen, const Orders& orders) {
     survey.latest = whole_standing_of(knows_most);
   std::vector<std::string> behind;
   for (const auto& [name, answer] : survey.answers) {
-    if (!orders.imports.contains(name) &&
-        has_missed_a_founding(survey.latest.root(), name, answer.standing()))
+    if (orders.imports.contains(name) || has_missed_a_founding(survey.latest.root(), name, answer.standing()))
       behind.push_back(name);
   }
   const auto add_roster = [&](Index i) {

@@ -7,6 +7,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/etcd/pins_key.hpp"
+#include "control/jobs/job_record.hpp"
 #include "control/jobs/matrix_use.hpp"
 #include "control/jobs/pins.hpp"
 #include "control/jobs/readers.hpp"
@@ -83,6 +84,10 @@ class Restorer {
     for (pb::Job& job : jobs_) {
       if (set_readers_.contains(job.id())) set_readers_.at(job.id())(job).value();
     }
+    std::vector<std::string> imported;
+    for (const pb::Job& job : jobs_) {
+      if (!inheritance_.imports.empty() && !listed_.contains(job.id())) imported.push_back(job.id());
+    }
     table_.restore_all(std::move(jobs_)).value();
     amend({set_readers_.begin(), set_readers_.end()});
     // Last, when the table has lost the shares that the imported workers have ended.
@@ -92,6 +97,7 @@ class Restorer {
                                  [](pb::Job& stored) { return control::resume_readers(stored), Status(); });
     }
     amend(amendments_);
+    make_up_for_absence(imported);
     for (const auto& [id, item] : items_) outcome_.items.push_back(item);
     return std::move(outcome_);
   }
@@ -102,6 +108,21 @@ class Restorer {
   void amend(const Amendments& amendments) {
     for_each_index(std::ssize(amendments), kWidth, [&](Index i) {
       table_.update(amendments[i].first, amendments[i].second).value();
+    }).value();
+  }
+
+  // Nobody could use or renew those jobs' pins since their workers last served.
+  void make_up_for_absence(const std::vector<std::string>& ids) {
+    if (ids.empty() || inheritance_.served_at_s == 0) return;
+    for_each_index(std::ssize(ids), kWidth, [&](Index i) {
+      const pb::Job job =
+          control::rewrite_job(inheritance_.etcd, ids[i], {}, [&](control::Draft& draft) {
+            control::make_up_for_outage_so_far(control::existing(draft, ids[i]), inheritance_.served_at_s);
+          }).value();
+      if (!job.has_pin()) return;
+      const StoredRecord record =
+          write_record(store_, inheritance_, control::record_of_shares(job), kSharesIndex);
+      outcome_.items.push_back(item_of(record));
     }).value();
   }
 

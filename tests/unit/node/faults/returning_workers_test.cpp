@@ -143,6 +143,33 @@ TEST_P(ReturningWorkers, ThatAreKeptOutAdmitNoTokenThatTheClusterDoesNotKnow) {
   });
 }
 
+TEST_P(ReturningWorkers, BringBackAPinAgainstWhichTheirAbsenceDoesNotCount) {
+  cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet), leave_the_few_behind();
+    const std::string x = solve("dam", 1, 900);
+    sleep_for(Seconds(100)), stop(most), sleep_for(Seconds(1500));
+    go_on_with_the_few(), sleep_for(Seconds(60)), import(most), lose_the_voters(), sleep_for(kTimeToCollect);
+    ASSERT_TRUE(is_stored("dam"));
+    expect_close(solve_load_case("wind", "dam", 1), x);
+  });
+}
+
+TEST_P(ReturningWorkers, EndNoDoubtWhileLaterMembersAreUnheard) {
+  cluster.run([&] {
+    each(all, &world::Node::wipe), cluster.etcd.roll_back(empty), start({"a1", "b1", "c1", "a2", "b2"});
+    add_user("dan", "dan's").value(), solve("dam", 1), sleep_for(kUntilAllIsQuiet);
+    stop({"a1", "b1"}), via = "a2", start({"c2", "d1"}), sleep_for(kTimeToCollect), stop({"c1"});
+    add_user("admin", "admin's").value();
+    change([](pb::Accounts& accounts) { control::remove_user(accounts, "dan"); }).value();
+    stop(most), cluster.etcd.roll_back(empty), start({"a1", "b1"}), via = "a1";
+    const control::Orders orders{.force = true, .token = sha256(token_of("admin's"))};
+    ask([&](Worker& worker) { return worker.records().recover(orders); }).value();
+    import({"c1"});
+    const auto sign_in = [](Worker& worker) { return worker.accounts().authenticate(token_of("dan's")); };
+    EXPECT_FALSE(cluster.once_at(via, sign_in));
+  });
+}
+
 TEST_P(ReturningWorkers, BringBackACacheThatWasLostWithThem) {
   cluster.run([&] {
     const std::string x = solve("dam", 1);
