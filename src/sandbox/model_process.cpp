@@ -276,9 +276,11 @@ void ModelProcess::fail(Code code, std::string_view deed) {
   process_->stop();
   process_->ending();
   Error failure = error(code, "the model {}", deed);
-  if (read_once(window_->out_of_memory))
+  if (read_once(window_->out_of_memory)) {
+    if (code == kProgramsFault) failure.code = kOutgrown;  // another worker may have a higher limit
     failure.message +=
         fmt::format(", after it was refused memory beyond its limit of {} MiB", limits_.memory / kMiB);
+  }
   if (const std::string last = output(); !last.empty()) failure.message += ". Its last output: " + last;
   health_ = failure;
   throw Failure(failure);

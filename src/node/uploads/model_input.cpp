@@ -7,6 +7,7 @@
 
 #include "core/api/model.hpp"
 #include "core/validation.hpp"
+#include "matrix/models/cramped.hpp"
 #include "matrix/models/in_turn.hpp"
 #include "matrix/models/models.hpp"
 
@@ -29,6 +30,17 @@ bool outlive_covered_faults(const std::vector<Member>& some, Index all) {
   std::set<std::string> sites;
   for (const Member& worker : some) sites.insert(worker.site);
   return std::ssize(some) == all || (std::ssize(some) > (all - 1) / 2 && sites.size() > 1);
+}
+
+// Or all of `some`, if too few of them are.
+std::vector<Member> roomy_among(const std::vector<Member>& some, const std::vector<Member>& all) {
+  std::vector<Member> roomy = some;
+  std::erase_if(roomy, [&](const Member& worker) { return matrix::is_cramped(worker, all); });
+  return std::ssize(roomy) < matrix::kWorkersToOutgrow ? some : roomy;
+}
+
+Index witnesses_to_outgrowing(const std::vector<Address>& asked, const Directory& directory) {
+  return std::max(std::min(matrix::kWorkersToOutgrow, std::ssize(directory.workers())), std::ssize(asked));
 }
 
 // Those that are asked in turn for one thing.
@@ -142,11 +154,11 @@ std::vector<Member> ModelInput::live_from_self(std::vector<Member> workers) cons
 }
 
 Result<pb::ModelTrial> ModelInput::try_on(std::vector<Member> workers) const {
-  const std::vector<Address> asked = some_of(live_from_self(std::move(workers)), 0, 1);
+  const std::vector<Address> asked = some_of(roomy_among(live_from_self(workers), workers), 0, 1);
   pb::TryModel request;
   *request.mutable_model() = model_;
   request.set_times_rhs(needs_rhs_);
-  Index may_have_memory = std::max(matrix::kWorkersToOutgrow, std::ssize(asked));
+  Index may_have_memory = witnesses_to_outgrowing(asked, directory_);
   return matrix::first_in_turn(rpc_, asked, kPatienceWithTrial, [&](Index i) {
     return unless_machines_fault(matrix::ask_for_trial(rpc_, asked[i], request, timeout_), may_have_memory)
         .message;
@@ -154,7 +166,7 @@ Result<pb::ModelTrial> ModelInput::try_on(std::vector<Member> workers) const {
 }
 
 Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
-  const std::vector<Member> workers = live_from_self(fit_);
+  const std::vector<Member> workers = roomy_among(live_from_self(fit_), fit_);
   const Index rows = end_row - first_row;
   const double worth = std::ceil(trial_.s_per_rhs_row() * double(rows) / kLeastShareS);
   const Index wanted = worth > 1 ? Index(std::min(worth, double(workers.size() + workers.empty()))) : 1;
@@ -177,7 +189,7 @@ Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
     request.set_first_row(first_row + share * each);
     request.set_rows(std::min(each, rows - share * each));
     const std::vector<Address> asked = some_of(workers, share, apart);
-    Index failures = 0, may_have_memory = std::max(matrix::kWorkersToOutgrow, std::ssize(asked));
+    Index failures = 0, may_have_memory = witnesses_to_outgrowing(asked, directory_);
     // If all are late, they are only busy, and asking more would make that worse.
     const auto ask = [&](Index i) {
       changed.wait([&] { return failures >= i || 2 * done >= shares - 1; });

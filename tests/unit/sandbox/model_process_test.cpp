@@ -66,7 +66,7 @@ Status use_all_of(const std::string& data, const Limits& limits) {
 void expect_blame(const std::string& data, const std::string& reason, const Limits& limits = {}) {
   const Status used = use_all_of(data, limits);
   ASSERT_FALSE(used) << data;
-  EXPECT_EQ(used.error().code, Code::failed) << data;
+  EXPECT_EQ(used.error().code, data.ends_with("hoard") ? kOutgrown : Code::failed) << data;
   EXPECT_THAT(used.error().message, HasSubstr(reason)) << data;
   EXPECT_LT(used.error().message.size(), 1300U);
 }

@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "core/validation.hpp"
+#include "matrix/models/cramped.hpp"
 #include "matrix/models/in_turn.hpp"
 #include "matrix/models/models.hpp"
 
@@ -106,17 +107,21 @@ void ModelReferee::hear_fault(const std::string& worker, const pb::ModelFault& f
     if (!failure_) failure_ = fault.reason();
   } else if (fault.blame() == pb::ModelFault::PROCESSOR && member != workers.end()) {
     too_old_[member->processor] = fault.reason();
+  } else if (fault.blame() == pb::ModelFault::MEMORY && member != workers.end() &&
+             matrix::is_cramped(*member, workers)) {
+    too_little_memory_ = std::max(too_little_memory_, matrix::memory_per_thread(*member));
   } else {
     resting_[worker] = now() + kRest;
     if (fault.blame() != pb::ModelFault::MEMORY) return;
     outgrown_.insert(worker);
-    if (!failure_ && std::ssize(outgrown_) >= matrix::kWorkersToOutgrow) failure_ = fault.reason();
+    if (!failure_ && std::ssize(outgrown_) >= std::min(matrix::kWorkersToOutgrow, std::ssize(workers)))
+      failure_ = fault.reason();
   }
 }
 
 bool ModelReferee::is_fit(const Member& worker, const pb::Job& job) const {
   return matrix::may_run(worker, job.matrix().computed()) && !too_old_.contains(worker.processor) &&
-         !odd_.contains(worker.name);
+         !odd_.contains(worker.name) && matrix::memory_per_thread(worker) > too_little_memory_;
 }
 
 ModelReferee::Ruling ModelReferee::rule(const pb::Job& job) {

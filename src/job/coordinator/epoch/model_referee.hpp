@@ -64,6 +64,7 @@ class ModelReferee {
   std::map<std::string, Instant> resting_;        // whose machines keep killing the program, and until when
   std::set<std::string> outgrown_;                // those of them that have lacked memory for it
   std::map<std::uint64_t, std::string> too_old_;  // processors, and the reasons
+  Bytes too_little_memory_ = -1;                  // for each thread
   Signal changed_;
 };
 

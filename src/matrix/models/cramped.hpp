@@ -1,0 +1,23 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "core/directory.hpp"
+
+namespace farsolve::matrix {
+
+inline Bytes memory_per_thread(const Member& worker) {
+  return worker.memory / std::max<Index>(1, worker.threads);
+}
+
+// Whether half of the workers have more memory for each of a model's processes. That a model outgrows such a
+// worker says nothing against the model.
+inline bool is_cramped(const Member& worker, const std::vector<Member>& all) {
+  const auto has_more = [&](const Member& other) {
+    return memory_per_thread(other) > memory_per_thread(worker);
+  };
+  return 2 * std::ranges::count_if(all, has_more) >= std::ssize(all);
+}
+
+}  // namespace farsolve::matrix

@@ -1,0 +1,50 @@
+"""A model that needs more memory than some of the workers can give it."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import numpy as np
+from common import NewCluster
+
+from farsolve_lab import program, wait_until
+
+SOURCE = """
+#include <farsolve_model.h>
+#include <stdlib.h>
+char* table;
+int farsolve_model_open(const void* data, size_t size, double parameter, farsolve_model* model) {
+  model->n = 1200;
+  return !(table = calloc(330 << 20, 1));
+}
+void farsolve_model_fill(const farsolve_model* model, const int64_t* rows, int64_t row_count,
+                         const int64_t* cols, int64_t col_count, double* out) {
+  for (int64_t i = 0; i < row_count; ++i)
+    for (int64_t j = 0; j < col_count; ++j) *out++ = 4.0 * (rows[i] == cols[j]) + table[rows[i]];
+}
+"""
+
+
+def test_a_minority_of_small_workers_fails_no_model(new_cluster: NewCluster, scratch: Path) -> None:
+    package = program().parents[1] / "lib/pkgconfig/farsolve-model.pc"
+    flags = subprocess.check_output(["pkg-config", "--cflags", "--libs", package], text=True).split()
+    (scratch / "model.c").write_text(SOURCE)
+    subprocess.run(["cc", "-static", scratch / "model.c", *flags, "-o", scratch / "model"], check=True)
+    np.save(scratch / "b.npy", np.ones(1200))
+    cluster = new_cluster(rtt_ms=0, settings={"memory_mb": 4000})
+    small = [cluster.node(name) for name in ("worker3", "worker5", "worker6")]
+    for worker in small:
+        file = Path(worker.config)
+        file.write_text(re.sub(r"memory_mb = \d+", "memory_mb = 1200", file.read_text()))
+    cluster.restart(*(worker.name for worker in small))
+
+    def all_know() -> bool:
+        views = [cluster.ask("cluster", via=worker.name)["nodes"] for worker in cluster.nodes("worker")]
+        return all(sum(node["state"] == "live" and node.get("memory_bytes") == 1200 << 20
+                       for node in view) == 3 for view in views)
+
+    wait_until(all_know, "the small workers to be listed", 120)
+    for via in ("worker1", "worker5"):
+        cluster.ask("submit", "--model", scratch / "model", scratch / "b.npy", id=via, via=via,
+                    panel_width=200)
+        assert cluster.ask("wait", via)["state"] == "solved"
