@@ -515,3 +515,9 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2704 [What is left of the weakened tests](2704-what-is-left-of-the-weakened-tests.md)
 - 2511 [An outage counted against imported pins](2511-an-outage-counted-against-imported-pins.md)
 - 2512 [A doubt ended by an old roster](2512-a-doubt-ended-by-an-old-roster.md)
+- 2600 [A job that crashed its workers, or outgrew their memory, stopped them and never failed](2600-a-job-that-crashed-its-workers-never-failed.md)
+- 2601 [A power cut cost more than the budget: the second attempt](2601-snapshots-for-a-power-cut.md)
+- 2602 [Helpers and passengers lost their whole refinement](2602-helpers-and-passengers-lost-their-refinement.md)
+- 2603 [An outage counted as work, and a later fault lost it](2603-an-outage-counted-as-work.md)
+- 2604 [One worker with less memory failed a sound model](2604-a-small-worker-failed-a-sound-model.md)
+- 2605 [Eleven passes where three are usual](2605-eleven-passes.md)

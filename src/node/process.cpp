@@ -17,6 +17,7 @@
 #include "core/idle_buffers.hpp"
 #include "core/memory_limit.hpp"
 #include "core/memory_shortage.hpp"
+#include "core/runtime/decoy.hpp"
 #include "core/runtime/event_loop.hpp"
 #include "core/runtime/log.hpp"
 #include "core/runtime/restart.hpp"
@@ -223,6 +224,10 @@ void keep_worker(std::unique_ptr<RealWorker>& worker, EventLoop& loop, const Nod
 }
 
 void run_worker(const NodeConfig& config) {
+  // A worker that holds little is not the kernel's next victim.
+  keep_decoy([much = std::min(spendable_memory(config.settings), memory_limit()) / 2] {
+    if (anonymous_memory() > much) restart_for_memory();
+  });
   const int stop = stop_descriptor();
   job::process_outgrows = outgrows;
   allow_restarts();

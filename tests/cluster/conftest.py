@@ -19,6 +19,7 @@ from threadpoolctl import threadpool_limits
 
 from farsolve_audit.trial import Trial
 from farsolve_lab import Cluster, System, holds
+from farsolve_lab.cluster import RESTART_NOTICE
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -97,6 +98,13 @@ def _scratch() -> Iterator[Path]:
         shutil.rmtree(folder)
 
 
+def _check_for_crashes(cluster: Cluster) -> None:
+    """A worker that crashes in a job starts again, so only its log shows it."""
+    for log in cluster.folder.glob("logs/worker*.log"):
+        before, notice, _ = log.read_bytes().partition(RESTART_NOTICE)
+        assert not notice, before[-4000:].decode(errors="replace")
+
+
 class Clusters(ExitStack):
     """Starts clusters with Cluster.up's options, eight workers by default, and stops them on exit."""
 
@@ -105,11 +113,13 @@ class Clusters(ExitStack):
         self._folder = self.enter_context(_scratch())
         self.started: list[Cluster] = []
 
-    def __call__(self, **options: Any) -> Cluster:
+    def __call__(self, may_crash: bool = False, **options: Any) -> Cluster:
         if "workers_per_site" not in options:
             options.setdefault("workers", 8)
         cluster = self.enter_context(Cluster(self._folder / f"cluster{len(self.started) + 1}"))
         self.started.append(cluster)
+        if not may_crash:
+            self.callback(_check_for_crashes, cluster)
         return cluster.up(**options)
 
 

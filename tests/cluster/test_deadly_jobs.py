@@ -1,18 +1,36 @@
 """Jobs that could take workers with them."""
 
 import os
+import re
 import signal
 from pathlib import Path
 
 import pytest
 from common import Example, NewCluster
+from test_computed import commit
 
-from farsolve_lab import holds, wait_until
+from farsolve_lab import Cluster, holds, wait_until
+from farsolve_lab.cluster import Node
+from farsolve_lab.processes import children_of, peak_resident_bytes
 
 
-def test_a_job_that_crashes_its_coordinators_stops_only_the_first(new_cluster: NewCluster,
-                                                                  example: Example) -> None:
-    cluster, system = new_cluster(workers=4, rtt_ms=0), example("random", 300)
+def crash_together(workers: list[Node]) -> None:
+    before = [worker.own_restarts() for worker in workers]
+    for worker in workers:
+        assert worker.pid
+        os.kill(worker.pid, signal.SIGSEGV)
+    wait_until(lambda: all(one.own_restarts() > count for one, count in zip(workers, before)), "the restarts")
+
+
+def decoy_of(cluster: Cluster, worker: Node) -> int:
+    (decoy,) = [pid for pid in children_of(cluster.info()["keeper_pid"])
+                if Path(f"/proc/{pid}/cmdline").read_text().startswith("oom-decoy")
+                and os.getpgid(pid) == worker.pid]
+    return decoy
+
+
+def test_a_job_that_crashes_its_coordinators_stops_none(new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(workers=4, rtt_ms=0, may_crash=True), example("random", 300)
 
     def live() -> set[str]:
         return {node["name"] for node in cluster.ask("cluster")["nodes"] if node["state"] == "live"}
@@ -30,14 +48,61 @@ def test_a_job_that_crashes_its_coordinators_stops_only_the_first(new_cluster: N
         os.kill(pid, crash)
         wait_until(lambda: not any(Path(f"/proc/{pid}/task/{one}").exists() for one in threads), "the crash")
     holds.release("deadly")
-    wait_until(lambda: live() >= set(pids) - {victims[0]}, "the later victims to be back", 60)
+    wait_until(lambda: live() >= set(pids), "the victims to be back", 60)
     cluster.finish("deadly", system)
     cluster.solve(example("random", 200))
+
+
+def test_a_job_that_crashes_its_workers_fails_and_stops_none(new_cluster: NewCluster,
+                                                             example: Example) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=0, may_crash=True)
+    workers = cluster.nodes("worker")
+    holds.hold("deadly", "loading")
+    cluster.submit(example("random", 1500), id="deadly", method="dense", panel_width=32)
+
+    def has_failed() -> bool:
+        return bool(cluster.ask("status", "deadly")["state"] == "failed")
+
+    for _ in range(8):
+        wait_until(lambda: holds.coordinator_at_hold("deadly") or has_failed(), "another epoch", 300)
+        if has_failed():
+            break
+        coordinator = cluster.node(holds.await_coordinator("deadly"))
+        holds.hold("deadly", "loading")
+        # One that was too slow to start has no part in this epoch, so the job cannot crash it.
+        has_all = re.findall(r"Attempt 1, (\d+) workers", Path(coordinator.log).read_text())[-1] == "4"
+        crash_together([coordinator, *(other for other in workers if has_all and other != coordinator)])
+    assert "have crashed or run out of memory" in cluster.ask("status", "deadly")["reason"]
+    assert cluster.nodes("worker") == workers
+    cluster.solve(example("random", 200))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a cap on memory needs root")
+def test_a_full_worker_starts_again_when_the_kernel_takes_its_decoy(new_cluster: NewCluster,
+                                                                    example: Example) -> None:
+    """The test kills the decoys in the kernel's place, or it would be a race with the kernel's next kill."""
+    cluster = new_cluster(workers=4, rtt_ms=0, may_crash=True, memory_cap_mb=700,
+                          settings={"memory_mb": 4000})
+    if reason := cluster.info()["not_emulated"].get("the kernel's limit on each worker's memory"):
+        pytest.skip(reason)
+    workers = cluster.nodes("worker")
+    holds.hold("greedy", 0)
+    assert commit(cluster, "greedy", "14500 real", method="dense", precision="fp64").status == 200
+    cluster.watch("greedy", lambda job: job.get("phase") == "factoring", timeout_s=300)
+    victim = max(workers, key=lambda worker: peak_resident_bytes(worker.pid))
+    decoy = decoy_of(cluster, victim)
+    assert Path(f"/proc/{decoy}/oom_score_adj").read_text() == "1000\n"
+    os.kill(decoy, signal.SIGKILL)
+    wait_until(victim.own_restarts, "the restart")
+    cluster.ask("cancel", "greedy")
+    cluster.solve(example("random", 200))
+    assert cluster.nodes("worker") == workers
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a process that is killed cannot start again")
 def test_a_job_whose_coordinators_the_kernel_kills_leaves_most_workers(new_cluster: NewCluster,
                                                                        example: Example) -> None:
+    """Together with their decoys."""
     cluster = new_cluster(workers=4, rtt_ms=0)
     holds.hold("greedy", "refining")
     cluster.submit(example("random", 300), id="greedy", method="dense", panel_width=32)

@@ -170,7 +170,9 @@ def test_a_memory_cap_is_the_kernels_and_the_workers_own(new_cluster: NewCluster
     if reason := cluster.info()["not_emulated"].get("the kernel's limit on each worker's memory"):
         pytest.skip(reason)
     (cgroup,) = Path("/sys/fs/cgroup").rglob(f"farsolve-{cluster.info()['keeper_pid']}-worker2")
-    assert (cgroup / "cgroup.procs").read_text().split() == [str(pid_of(cluster, "worker2"))]
+    members = (cgroup / "cgroup.procs").read_text().split()
+    assert [pid for pid in members if Path(f"/proc/{pid}/comm").read_text() != "oom-decoy\n"] == [
+        str(pid_of(cluster, "worker2"))]
     (limit,) = [file for file in (cgroup / "memory.max", cgroup / "memory.limit_in_bytes") if file.exists()]
     assert int(limit.read_text()) == 700 << 20
     cluster.down()

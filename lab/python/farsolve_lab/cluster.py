@@ -14,6 +14,8 @@ from .command import Json, Reply, Running, flags, program
 from .system import System
 from .waiting import wait_until
 
+RESTART_NOTICE = b"during a job. It starts again"
+
 
 @dataclass(frozen=True)
 class Node:
@@ -27,6 +29,10 @@ class Node:
     log: str
     address: str      # a worker's, inside the sites
     api_address: str  # a worker's, for clients
+
+    def own_restarts(self) -> int:
+        """How often it has crashed or run out of memory in a job, and started again by itself."""
+        return Path(self.log).read_bytes().count(RESTART_NOTICE)
 
     def read_config(self) -> Json:
         return tomllib.loads(Path(self.config).read_text())

@@ -56,8 +56,12 @@ def held(job_id: str, point: int | str) -> Iterator[None]:
         release(job_id)
 
 
+def coordinator_at_hold(job_id: str) -> str | None:
+    file = _file(f"{job_id}.reached")
+    return file.read_text() if file.exists() else None
+
+
 def await_coordinator(job_id: str, timeout_s: float = 120) -> str:
     """The name of the job's coordinator, once it waits at a point that is not a step."""
-    file = _file(f"{job_id}.reached")
-    return wait_until(lambda: file.read_text() if file.exists() else None, f"job {job_id} to reach its hold",
+    return wait_until(lambda: coordinator_at_hold(job_id), f"job {job_id} to reach its hold",
                       timeout_s, every_s=0.01)

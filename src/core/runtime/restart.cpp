@@ -1,59 +1,84 @@
 #include "core/runtime/restart.hpp"
 
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <list>
+#include <map>
+#include <sstream>
 #include <string>
-#include <vector>
 
 namespace farsolve {
 namespace {
 
-constexpr std::array kCrashes{SIGSEGV, SIGABRT, SIGILL, SIGFPE};
+constexpr std::array kCrashSignals{SIGSEGV, SIGABRT, SIGILL, SIGFPE};
+// The environment carries the crashes into the next start, the latest first.
+constexpr std::string_view kVariable = "FARSOLVE_CRASHES=";
 
-// A handler may not allocate.
+std::vector<Crash> earlier_crashes;
+std::list<Crash> under_way;
+
+// A handler may not allocate, so all that it needs is kept ready.
 std::string program;
 std::vector<std::string> words;
-std::vector<char*> arguments;
+std::vector<char*> arguments, environment;
+std::array<char, 1 << 13> record_of_crashes;
+std::atomic<bool> has_work = false;
+std::array<struct sigaction, NSIG> earlier_actions;
 std::array<char, 1 << 16> spare_stack;  // a fiber may have overrun its own
 
-void start_afresh(int signal) {
-  constexpr std::string_view kNotice =
-      "critical: this worker has crashed while it coordinated a job that had lost a coordinator before. It "
-      "starts again\n";
-  std::ignore = ::write(STDERR_FILENO, kNotice.data(), kNotice.size());
+void update_record() {
+  std::map<std::uint64_t, std::int64_t> epochs;
+  for (const Crash& each : under_way) epochs[each.work] = std::max(epochs[each.work], each.epoch);
+  std::string text(kVariable);
+  const auto add = [&](const Crash& crash) {
+    const std::string entry = fmt::format("{} {} {:d} ", crash.work, crash.epoch, crash.was_alone);
+    if (text.size() + entry.size() < record_of_crashes.size()) text += entry;
+  };
+  for (const auto& [work, epoch] : epochs) add({work, epoch, epochs.size() == 1});
+  std::ranges::for_each(earlier_crashes, add);
+  std::copy_n(text.c_str(), text.size() + 1, record_of_crashes.begin());
+  has_work = !under_way.empty();
+}
+
+// Returns only if the program cannot be run.
+void start_afresh(std::string_view notice) {
+  std::ignore = ::write(STDERR_FILENO, notice.data(), notice.size());
   ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   sigset_t none;
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
-  ::execv(program.c_str(), arguments.data());
-  std::signal(signal, SIG_DFL);
-  std::raise(signal);
+  ::execve(program.c_str(), arguments.data(), environment.data());
 }
 
-class Handlers {
- public:
-  Handlers() {
-    const stack_t stack{.ss_sp = spare_stack.data(), .ss_flags = 0, .ss_size = spare_stack.size()};
-    ::sigaltstack(&stack, &earlier_stack_);
-    struct sigaction action {};
-    action.sa_handler = start_afresh;
-    action.sa_flags = SA_ONSTACK;
-    for (std::size_t i = 0; i < kCrashes.size(); ++i) ::sigaction(kCrashes[i], &action, &earlier_[i]);
-  }
-  Handlers(const Handlers&) = delete;
-  ~Handlers() {
-    for (std::size_t i = 0; i < kCrashes.size(); ++i) ::sigaction(kCrashes[i], &earlier_[i], nullptr);
-    ::sigaltstack(&earlier_stack_, nullptr);
-  }
+// An orphaned copy of the process dies in its place.
+void leave_core_file() {
+  if (rlimit limit{}; ::getrlimit(RLIMIT_CORE, &limit) != 0 || limit.rlim_cur == 0) return;
+  const pid_t child = ::_Fork();
+  if (child > 0) ::waitpid(child, nullptr, 0);
+  if (child != 0) return;
+  ::close_range(0, ~0U, 0);
+  std::signal(SIGABRT, SIG_DFL);
+  ::_Fork() == 0 ? std::abort() : ::_exit(0);
+}
 
- private:
-  stack_t earlier_stack_{};
-  std::array<struct sigaction, kCrashes.size()> earlier_{};
-};
+// A service manager that aborts the process means it to end.
+void on_crash(int signal, siginfo_t* info, void*) {
+  if (has_work && !(info->si_code <= 0 && info->si_pid == ::getppid())) {
+    leave_core_file();
+    start_afresh("critical: this worker has crashed during a job. It starts again\n");
+  }
+  ::sigaction(signal, &earlier_actions[signal], nullptr);
+  if (info->si_code <= 0) std::raise(signal);  // an instruction that failed will fail again by itself
+}
 
 }  // namespace
 
@@ -64,14 +89,42 @@ void allow_restarts() {
   for (std::string word; std::getline(line, word, '\0');) words.push_back(word);
   for (std::string& word : words) arguments.push_back(word.data());
   arguments.push_back(nullptr);
+
+  for (char** entry = environ; *entry; ++entry) {
+    if (!std::string_view(*entry).starts_with(kVariable)) {
+      environment.push_back(*entry);
+      continue;
+    }
+    std::istringstream text(*entry + kVariable.size());
+    for (Crash crash; text >> crash.work >> crash.epoch >> crash.was_alone;) earlier_crashes.push_back(crash);
+  }
+  environment.insert(environment.end(), {record_of_crashes.data(), nullptr});
+
+  struct sigaction action {};
+  action.sa_sigaction = on_crash;
+  action.sa_flags = SA_ONSTACK | SA_SIGINFO;
+  for (const int signal : kCrashSignals) ::sigaction(signal, &action, &earlier_actions[signal]);
 }
 
-std::shared_ptr<void> restart_after_crash() {
-  static std::weak_ptr<Handlers> in_force;
+std::shared_ptr<void> restart_after_crash(std::uint64_t work, std::int64_t epoch) {
   if (program.empty()) return nullptr;
-  std::shared_ptr<Handlers> handlers = in_force.lock();
-  if (!handlers) in_force = handlers = std::make_shared<Handlers>();
-  return handlers;
+  if (stack_t stack{}; ::sigaltstack(nullptr, &stack) == 0 && stack.ss_flags == SS_DISABLE) {
+    stack = {.ss_sp = spare_stack.data(), .ss_flags = 0, .ss_size = spare_stack.size()};
+    ::sigaltstack(&stack, nullptr);
+  }
+  const auto entry = under_way.insert(under_way.end(), {work, epoch});
+  update_record();
+  return {nullptr, [entry](void*) { under_way.erase(entry), update_record(); }};
+}
+
+void restart_for_memory() {
+  if (has_work) start_afresh("critical: this worker has run out of memory during a job. It starts again\n");
+}
+
+std::vector<Crash> crashes_during(std::uint64_t work) {
+  std::vector<Crash> crashes = earlier_crashes;
+  std::erase_if(crashes, [work](const Crash& crash) { return crash.work != work; });
+  return crashes;
 }
 
 }  // namespace farsolve

@@ -1,15 +1,30 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
+#include <vector>
 
-// How a process outlives work that may crash it, where nothing else would start it again.
+// How a process outlives work that crashes it, where nothing else would start it again. Only the process
+// can tell its own crash from a kill or a power cut, so it also remembers what it was doing.
 namespace farsolve {
 
-// Notes how this process was started. Without it, the next does nothing.
+struct Crash {
+  std::uint64_t work = 0;
+  std::int64_t epoch = 0;
+  bool was_alone = false;  // the process had no other work
+};
+
+// Notes how this process was started. Without it, the others do nothing.
 void allow_restarts();
 
 // While the result lives, a crash starts the program afresh under the same process id. To the cluster that
-// is a crash and a restart. SIGKILL cannot be caught. Call it on the loop.
-[[nodiscard]] std::shared_ptr<void> restart_after_crash();
+// is a crash and a restart. Call it on the loop.
+[[nodiscard]] std::shared_ptr<void> restart_after_crash(std::uint64_t work, std::int64_t epoch);
+
+// The same for a process that is about to be killed for its memory. Returns if it has no work. Any thread.
+void restart_for_memory();
+
+// Of the latest few.
+std::vector<Crash> crashes_during(std::uint64_t work);
 
 }  // namespace farsolve

@@ -50,6 +50,7 @@ class Coordinator {
                                     std::bind_front(&ModelReferee::hear_testimony, &referee_)};
     for (Index failures = 0;;) {
       JobJournal job_journal(services_, appointed ? *std::exchange(appointed, std::nullopt) : begin_epoch());
+      const auto lifeline = restart_after_crash(place_of(job_journal.job()), job_journal.epoch());
       if (!std::exchange(begun_, true)) take_over(job_journal.job());
       if (!turn_) turn_ = services_.matrix_turns.wait(job_journal.job());
 
@@ -101,8 +102,6 @@ class Coordinator {
   }
 
   void take_over(const pb::Job& job) {
-    // It may be what stopped the last, and must not take one worker after another.
-    if (job.recent_coordinators_size() > 1) lifeline_ = restart_after_crash();
     carried_.job_started = now();
     may_go_alone_ = job.attempts().empty() && control::is_small(job) && !job.matrix().has_computed() &&
                     !job.matrix().has_patched() && job.affinity().factored_by() == pb::DENSE;
@@ -154,7 +153,13 @@ class Coordinator {
         patch_holders = capture([&] { return matrix::locate_patches(services_.store, patched); });
       });
     };
-    side_by_side([&] { responders.emplace(form(job_journal)), roll_call = now() - began; }, locate);
+    const Status formed = capture([&] {
+      side_by_side([&] { responders.emplace(form(job_journal)), roll_call = now() - began; }, locate);
+    });
+    if (const auto blame =
+            carried_.exclusions.crashes.blame(services_.directory.workers(), job.first_epoch()))
+      return blame->is_certain ? end(job_journal, pb::FAILED, blame->cause) : set_aside(job, blame->cause);
+    formed.value();
     const Instant located = now();
     WorkerGroup& worker_group = *responders;
     if (await_lost_parts(services_, job_journal, worker_group, carried_.exclusions, parts.value()) !=
@@ -380,7 +385,7 @@ class Coordinator {
     if (attempt_failure.keeps_tiles) carried_.rhs.reset(), low_rank::Run::pass_on_tiles(job_journal);
   }
 
-  // At once, since every further epoch would take more memory.
+  // At once, since every further epoch would take more memory, or more workers.
   void set_aside(pb::Job& job, const std::string& cause) const {
     probe("solve.paused_for_memory");
     const auto pause = [&](pb::Job& stored) -> Status {
@@ -435,7 +440,6 @@ class Coordinator {
   std::vector<std::string> last_group_;
   Index epochs_without_room_ = 0;  // in a row
   std::shared_ptr<MatrixTurns::Ticket> turn_;
-  std::shared_ptr<void> lifeline_;
   bool may_go_alone_ = false;  // from its start until the first fault
   bool begun_ = false;
 };

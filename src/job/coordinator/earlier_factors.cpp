@@ -106,10 +106,16 @@ bool adopt_factors(JobJournal& job_journal, const wire::FoundFactors& found) {
   return (found.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt)(job_journal, found);
 }
 
+std::uint64_t place_of(const pb::Job& job) {
+  return checksum(fmt::format("{} {} {} {} {}", job.id(), job.input_digest(), job.attempts_size(),
+                              job.progress().checkpoint_step(), job.progress().saved_batches_size()));
+}
+
 wire::Fence fence_for(JobJournal& job_journal) {
   wire::Fence fence;
   fence.set_epoch(job_journal.epoch());
   fence.set_job_id(job_journal.job().id());
+  fence.set_place(place_of(job_journal.job()));
   assign(fence.mutable_running_jobs(), job_journal.running_jobs());
   if (!job_journal.has_attempt()) return fence;
   fence.set_factors(job_journal.attempt().factors());

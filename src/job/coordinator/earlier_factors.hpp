@@ -12,6 +12,8 @@ std::vector<wire::FoundFactors> find_earlier_factors(const Services& services, c
 // Starts an attempt with them, if enough are left.
 bool adopt_factors(JobJournal& job_journal, const wire::FoundFactors& found);
 
+// See wire::Fence.
+std::uint64_t place_of(const pb::Job& job);
 wire::Fence fence_for(JobJournal& job_journal);
 
 }  // namespace farsolve::job

@@ -70,6 +70,9 @@ WorkerGroup WorkerGroup::form(const Services& services, const wire::Fence& fence
     std::erase_if(*workers, [](const auto& entry) { return entry.second <= now(); });
   std::vector<Member> asked = sparing_voters(workers_to_ask(services.directory, exclusions));
   Answers answers = fence_workers(services, fence, asked, adaptive_timeout.for_contact(std::ssize(asked)));
+  for (Index i = 0; i < std::ssize(asked); ++i) {
+    if (answers[i]) exclusions.crashes.note(fence, asked[i].name, *answers[i]);
+  }
   leave_out_restarting(asked, answers, exclusions);
   excuse_draining(services.directory, asked, answers);
 

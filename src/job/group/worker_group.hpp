@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "job/group/adaptive_timeout.hpp"
+#include "job/group/crash_tally.hpp"
 #include "job/protocol/peers.hpp"
 #include "job/protocol/services.hpp"
 
@@ -31,6 +32,7 @@ struct Exclusions {
   Seconds waited_for_senders{};                 // in vain, when the last epoch ended for that
   // Of each worker, the processes that have answered a fence.
   std::map<std::string, std::set<std::uint64_t>> incarnations = {};
+  CrashTally crashes = {};
 };
 
 // Those that seem live, and are not excluded.
@@ -71,7 +73,7 @@ class WorkerGroup {
   const std::vector<std::string>& responders() const { return responders_; }
   std::vector<lu::WorkerSlot> worker_slots() const;
   std::optional<WorkerId> find(const std::string& name) const;
-  // The most workers that one covered fault takes: a minority, or a site.
+  // The most workers that a covered fault takes, short of a power cut: a minority, or a site.
   Index worst_loss() const;
 
   // Runs `body` for all at once. The first failure is thrown.

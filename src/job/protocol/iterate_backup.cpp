@@ -47,12 +47,16 @@ Buffer fetch_iterates(Peers& peers, Epoch epoch, RhsRange rhs_range, std::span<c
 }
 
 template <numeric::Entry E>
-void use_backup(numeric::RemoteSystem<E>& system, const pb::Job& job, RhsRange rhs_range, const Buffer& start,
-                const IterateBackup& backup, const Settings& settings) {
-  if (start.size() == rhs_range.count * job.n() * entry_bytes(job.dtype())) {
-    probe("solve.started_from_kept_iterates");
-    system.start = {start, system.n(), rhs_range.count * columns_per_rhs(job)};
-  }
+void start_from(numeric::RemoteSystem<E>& system, const pb::Job& job, RhsRange rhs_range,
+                const Buffer& start) {
+  if (start.size() != rhs_range.count * job.n() * entry_bytes(job.dtype())) return;
+  probe("solve.started_from_kept_iterates");
+  system.start = {start, system.n(), rhs_range.count * columns_per_rhs(job)};
+}
+
+template <numeric::Entry E>
+void use_backup(numeric::RemoteSystem<E>& system, RhsRange rhs_range, const IterateBackup& backup,
+                const Settings& settings) {
   if (!backup.worker) return;
   wire::KeepIterates message;
   message.set_epoch(backup.epoch);
@@ -65,9 +69,9 @@ void use_backup(numeric::RemoteSystem<E>& system, const pb::Job& job, RhsRange r
   };
 }
 
-#define INSTANTIATE(E)                                                                         \
-  template void use_backup(numeric::RemoteSystem<E>&, const pb::Job&, RhsRange, const Buffer&, \
-                           const IterateBackup&, const Settings&);
+#define INSTANTIATE(E)                                                                          \
+  template void start_from(numeric::RemoteSystem<E>&, const pb::Job&, RhsRange, const Buffer&); \
+  template void use_backup(numeric::RemoteSystem<E>&, RhsRange, const IterateBackup&, const Settings&);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

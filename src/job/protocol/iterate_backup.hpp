@@ -38,9 +38,14 @@ struct IterateBackup {
   std::optional<WorkerId> worker;
 };
 
-// Makes the system start from `start`, if that fits the batch, and send its iterates to the backup.
+// Makes the system start from `start`, if that fits the batch.
 template <numeric::Entry E>
-void use_backup(numeric::RemoteSystem<E>& system, const pb::Job& job, RhsRange rhs_range, const Buffer& start,
-                const IterateBackup& backup, const Settings& settings);
+void start_from(numeric::RemoteSystem<E>& system, const pb::Job& job, RhsRange rhs_range,
+                const Buffer& start);
+
+// Makes it send its iterates to the backup.
+template <numeric::Entry E>
+void use_backup(numeric::RemoteSystem<E>& system, RhsRange rhs_range, const IterateBackup& backup,
+                const Settings& settings);
 
 }  // namespace farsolve::job

@@ -33,7 +33,8 @@ struct JobEntry {
   }
 
   Epoch epoch = 0;
-  Epoch planned = 0;  // the latest epoch whose session has begun
+  Epoch planned = 0;        // the latest epoch whose session has begun
+  std::uint64_t place = 0;  // of its latest fence
   Instant heard{};
   bool ended = false;
   bool solved = false;
@@ -41,6 +42,7 @@ struct JobEntry {
   Timeline timeline;
   Signal entered;
   Semaphore changing_session{1};
+  std::shared_ptr<void> lifeline;  // as long as the session: see restart_after_crash()
   std::unique_ptr<EpochSession> session;
 };
 

@@ -5,6 +5,7 @@
 
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
+#include "core/runtime/restart.hpp"
 #include "job/group/link_check.hpp"
 #include "job/protocol/checks.hpp"
 #include "job/protocol/pace_trial.hpp"
@@ -206,6 +207,7 @@ class Worker::State {
   }
 
   void end_session(JobEntry& job_entry) {
+    const auto lifeline = std::move(job_entry.lifeline);
     const auto ended = std::move(job_entry.session);
     auto* const session = dynamic_cast<DenseSession*>(ended.get());
     if (session && session->driver().timed() > kTimeToJudgePace) {
@@ -226,6 +228,11 @@ class Worker::State {
 
     wire::SurvivingState surviving;
     surviving.set_incarnation(incarnation_);
+    job_entry->place = request.place();
+    for (const Crash& crash : crashes_during(request.place())) {
+      wire::Crash& told = *surviving.add_crashes();
+      told.set_epoch(crash.epoch), told.set_was_alone(crash.was_alone);
+    }
     surviving.set_bytes_flops_per_s(bytes_flops_per_s_);
     surviving.set_paused_share(pause_meter_.pauses().share);
     const numeric::KernelChoice& kernels = numeric::kernels_in_use();
@@ -323,7 +330,9 @@ class Worker::State {
       job_entry->entered.wait([&] { return job_entry->epoch != plan.epoch(); });
       throw Failure(error(Code::fenced, "epoch {} has ended", plan.epoch()));
     };
+    const auto lifeline = restart_after_crash(job_entry->place, plan.epoch());
     race({[&] { job_entry->session = make(take_factors(plan), job_entry->timeline); }, until_fenced}).value();
+    job_entry->lifeline = lifeline;
     job_entry->heard = now();
     job_entry->planned = plan.epoch();
     job_entry->entered.notify();

@@ -39,6 +39,14 @@ bool belongs_to(const LocalStore::Key& key, const BlockId& id) {
 
 Bytes size_on_disk(const Label& label) { return label.size + 2 * kPageSize; }
 
+// Snapshots are superseded again and again, in no order. Small disks need that room back soon.
+bool has_turnover(const std::string& bucket) { return bucket.starts_with("snapshot."); }
+
+Bytes segment_size(const std::string& bucket, Disk& disk) {
+  constexpr Index kSegmentsOnADisk = 1024;
+  return has_turnover(bucket) ? std::min(kSegmentSize, disk.space().total / kSegmentsOnADisk) : kSegmentSize;
+}
+
 bool is_io_error(const Result<Buffer>& bytes) {
   return !bytes && (bytes.error().code == Code::corrupt || bytes.error().code == Code::failed);
 }
@@ -196,7 +204,7 @@ Status LocalStore::append(const std::string& bucket, Appender& appender,
                        group.front()->loaded.piece.label.block_size > kSmallBlock;
   // A segment without records may already be on its way out.
   if (frees_room || is_late || !segment || segment->records == 0 || segment->records >= kSegmentRecords ||
-      segment->size >= kSegmentSize || segment->has_hole || segment->set_aside) {
+      segment->size >= segment_size(bucket, disk_) || segment->has_hole || segment->set_aside) {
     segment = std::make_shared<Segment>(Segment{{++last_sequence_, runtime_.random()}, bucket});
   }
   Extent extent{.end = segment->size};
@@ -332,6 +340,7 @@ void LocalStore::erase(const BlockId& id) {
   const auto found = buckets_.find(id.bucket);
   if (found == buckets_.end()) return;
   Bucket& bucket = found->second;
+  if (has_turnover(id.bucket) && room() < 2 * bucket.state.bytes) return trim(id, [](Shape) { return true; });
   auto slot = bucket.slots.lower_bound(key_of(id, {}));
   while (slot != bucket.slots.end() && belongs_to(slot->first, id)) slot = forget(bucket, slot);
 }

@@ -55,6 +55,6 @@ def storm(cluster: Cluster, folder: Path, load: Load, duration_s: float,
 
 
 def crashes(cluster: Cluster, left_down: Sequence[str] = ()) -> list[Violation]:
-    """Any other node that is down has ended by itself."""
+    """Any other node that is down has ended by itself. One that crashed in a job is up again."""
     return [Violation("node.crashed", f"see {node.log}") for node in cluster.nodes()
-            if node.state == "down" and node.name not in left_down]
+            if (node.state == "down" and node.name not in left_down) or node.own_restarts()]

@@ -42,7 +42,9 @@ class ProgressTracker {
   Recoveries& recoveries_;
   const pb::Traffic traffic_before_;
   const Index steps_before_;
+  const double flops_before_;
   double total_flops_ = 0;
+  std::vector<double> shares_of_limit_;  // on unsaved arithmetic, by worker
   Index holders_ = 0;
   bool across_sites_ = false;
 
@@ -50,6 +52,7 @@ class ProgressTracker {
   lu::Growth growth_;
   bool measuring_ = false;
   std::optional<std::pair<Instant, double>> rate_origin_;
+  Instant measured_at_ = now();
   Signal changed_;
 };
 

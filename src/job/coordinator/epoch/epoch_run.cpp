@@ -118,11 +118,14 @@ void EpochRun::keep_record() {
 
 void EpochRun::update_record() {
   pb::Job& job = job_journal_.job();
+  const Seconds gap = now() - std::exchange(clock_, now()), outage = outage_in(gap, services_.settings);
+  carried_.reply_cache.overlook(outage);
+  if (carried_.rhs) carried_.rhs->overlook(outage);
   carried_.reply_cache.add_to(*job.mutable_progress(), !is_held_);
   if (!carried_.fault) add_lost_work(job, carried_.reply_cache.take_lost_work());
   update_progress();
   pb::Timing& timing = *job_journal_.job().mutable_timing();
-  const double elapsed = (now() - std::exchange(clock_, now())).count();
+  const double elapsed = (gap - outage).count();
   const std::string& phase = job_journal_.job().progress().phase();
   if (phase == "loading") timing.set_load_s(timing.load_s() + elapsed);
   if (phase == "factoring") timing.set_factor_s(timing.factor_s() + elapsed);

@@ -127,14 +127,14 @@ Buffer Helpers::earlier_iterates(RhsRange rhs_range) {
 }
 
 template <numeric::Entry E>
-void Helpers::use_backup(numeric::RemoteSystem<E>& system, RhsRange rhs_range, const Buffer& start) {
+void Helpers::use_backup(numeric::RemoteSystem<E>& system, RhsRange rhs_range) {
   std::vector<WorkerId> free = candidates();
   const IterateBackup backup{worker_group_.peers(), common_.epoch(), take_backup(free, worker_group_.self())};
-  job::use_backup(system, job_, rhs_range, start, backup, services_.settings);
+  job::use_backup(system, rhs_range, backup, services_.settings);
 }
 
-template void Helpers::use_backup(numeric::RemoteSystem<double>&, RhsRange, const Buffer&);
-template void Helpers::use_backup(numeric::RemoteSystem<numeric::Complex>&, RhsRange, const Buffer&);
+template void Helpers::use_backup(numeric::RemoteSystem<double>&, RhsRange);
+template void Helpers::use_backup(numeric::RemoteSystem<numeric::Complex>&, RhsRange);
 
 // The best first. Each attempt has its own order, in which the sites take turns.
 std::vector<WorkerId> Helpers::candidates() const {

@@ -32,7 +32,7 @@ class Helpers {
   // For a batch that the coordinator refines itself.
   Buffer earlier_iterates(RhsRange rhs_range);
   template <numeric::Entry E>
-  void use_backup(numeric::RemoteSystem<E>& system, RhsRange rhs_range, const Buffer& start);
+  void use_backup(numeric::RemoteSystem<E>& system, RhsRange rhs_range);
 
   // Of the batches with which they are done soonest. If there will be several, it times the workers.
   Index best_width();

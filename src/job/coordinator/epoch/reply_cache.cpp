@@ -96,6 +96,10 @@ void ReplyCache::end_stage() {
   });
 }
 
+void ReplyCache::overlook(Seconds outage) {
+  if (counted_until_ < now()) counted_until_ = std::min<Instant>(now(), counted_until_ + outage);
+}
+
 // A call that has taken longer than any before it is taken to be waiting.
 void ReplyCache::add_to(pb::Progress& progress, bool is_at_work) {
   since_last_reply_ = is_under_way_ && is_at_work

@@ -28,6 +28,7 @@ class ReplyCache {
 
   // Without this, nothing is saved. The last epoch stood still for so long before it ended.
   void begin_epoch(const Services& services, const pb::Job& job, Seconds unnoticed);
+  bool is_saved() const { return services_ != nullptr; }
   // Runs beside the epoch.
   [[noreturn]] void keep_saving();
 
@@ -49,6 +50,8 @@ class ReplyCache {
   template <numeric::Entry E>
   numeric::Multiply<E> assisted(std::string_view call, numeric::Multiply<E> multiply);
 
+  // So much of the time since the last reply was no work.
+  void overlook(Seconds outage);
   // The time since the last reply counts as unsaved, if the job `is_at_work`.
   void add_to(pb::Progress& progress, bool is_at_work);
   // What faults have turned out to cost, since the last call.

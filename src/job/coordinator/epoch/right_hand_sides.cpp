@@ -4,6 +4,7 @@
 #include "core/runtime/log.hpp"
 #include "core/validation.hpp"
 #include "job/protocol/refinement_memory.hpp"
+#include "job/protocol/saved_iterates.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "job/worker/dense/factors.hpp"
 
@@ -131,10 +132,13 @@ void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job&
   const Buffer width =
       reply_cache.recall("width", {}, [&] { return Buffer::copy_of(std::to_string(fitting)); });
   rhs_range.count = std::min<Index>(fitting, std::stoll(std::string(width.view())));
-  if (helpers) {
-    const auto fetch = [&] { return helpers->earlier_iterates(rhs_range); };
-    helpers->use_backup(system, rhs_range, reply_cache.recall("start", {}, fetch));
-  }
+  const auto fetch = [&] {
+    const Buffer kept = helpers ? helpers->earlier_iterates(rhs_range) : Buffer();
+    return kept.empty() ? saved_iterates(services_, job, factors_, rhs_range) : kept;
+  };
+  start_from(system, job, rhs_range, reply_cache.recall("start", {}, fetch));
+  if (helpers) helpers->use_backup(system, rhs_range);
+  if (!reply_cache.is_saved()) save_iterates(system, services_, job, factors_, rhs_range);
   services_.refinement_memory.keep_within(grant, columns_per_rhs(job), system);
   take(rhs_range, refine_batch(system, job, rhs_range, columns_of(rhs_range, {0, job.n()})));
   reply_cache.end_stage();

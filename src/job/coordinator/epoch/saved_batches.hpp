@@ -46,6 +46,8 @@ class SavedBatches {
   // So much is unsaved that refinement should wait for the store.
   bool is_far_behind() const;
   void add_to(pb::Progress& progress) const;
+  // So much of the time since the last batch was no work.
+  void overlook(Seconds outage) { counted_until_ = std::min<Instant>(now(), counted_until_ + outage); }
 
  private:
   Seconds unsaved_work() const;

@@ -100,7 +100,8 @@ std::vector<std::function<wire::EarlyWork()>> Run::unsaved_early_work() {
 // Waiting for a sender is no work. Nor is waiting for the store.
 void Run::count_early_work() {
   const Seconds elapsed = now() - std::exchange(counted_until_, now());
-  const double elapsed_s = awaits_early_saves() ? 0 : elapsed.count();
+  const double elapsed_s =
+      awaits_early_saves() ? 0 : (elapsed - outage_in(elapsed, services_.settings)).count();
   if (team_ || job_journal_.attempt().reused_factors() || part_mender_.awaits_parts()) return;
   pb::EarlyTimes& times = *job_journal_.job().mutable_progress()->mutable_early();
   if (encoded_analysis_.empty()) {

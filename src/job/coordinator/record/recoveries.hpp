@@ -6,6 +6,13 @@
 
 namespace farsolve::job {
 
+// Of the time between two updates of a job's record. A healthy job makes several a second, so one that made
+// none for a failure timeout has stood still or had no quorum. That time is no work, and cannot be lost.
+inline Seconds outage_in(Seconds gap, const Settings& settings) {
+  constexpr Seconds kUsualGap{0.5};
+  return gap > std::max(kUsualGap, Seconds(settings.failure_timeout_s)) ? gap - kUsualGap : Seconds();
+}
+
 // Enters faults into a job's record. A recovery lasts until the job passes the step that it had reached.
 class Recoveries {
  public:

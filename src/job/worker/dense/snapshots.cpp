@@ -13,6 +13,8 @@ constexpr Index kStatesOfStep = lu::Tile::kMostRetired + 1;
 constexpr Index kBlocksInFlight = 2;
 // Small tiles are restored many at a time, since each waits for round trips.
 constexpr Index kMostRestoredAtOnce = 16, kElementsRestoredAtOnce = 1 << 18;
+// A save waits for the checkpoint too.
+constexpr Index kMostSavedAtOnce = 64, kElementsSavedAtOnce = 1 << 20;
 // Saving starts at this part of the limit, and the arithmetic waits for it only at the limit itself.
 constexpr double kEagerness = 0.7;
 // If the store is too slow for a short budget, that gives way once the worker has waited for all of it and
@@ -31,6 +33,11 @@ struct Trailer {
   double max_multiplier;
   std::int64_t zero_pivot;  // 0 if there is none, and else 1, or 2 plus its column
 };
+
+Index tiles_at_once(const lu::Layout& layout, Index elements, Index most) {
+  const Index elements_each = ceil_div(layout.n(), layout.groups()) * layout.panel_width();
+  return std::clamp(elements / elements_each, kBlocksInFlight, most);
+}
 
 std::uint64_t mark_of(const pb::Attempt& attempt) { return attempt.factors() + attempt.rounding_changes(); }
 
@@ -115,9 +122,7 @@ SnapshotName SnapshotName::of(Index index, const lu::Layout& layout) {
 wire::Prepared restore_tiles(const Services& services, Factors& factors, const wire::Prepare& plan,
                              std::span<const lu::TileId> missing, SavedTiles& saved) {
   const lu::Layout& layout = factors.shard.layout;
-  const Index elements_each = ceil_div(layout.n(), layout.groups()) * layout.panel_width();
-  const Index at_once =
-      std::clamp(kElementsRestoredAtOnce / elements_each, kBlocksInFlight, kMostRestoredAtOnce);
+  const Index at_once = tiles_at_once(layout, kElementsRestoredAtOnce, kMostRestoredAtOnce);
   for_each_index(plan.snapshots_size(), at_once, [&](Index i) {
     const wire::StoredBlock& block = plan.snapshots(i);
     const store::BlockId id{snapshot_bucket(plan.job_id()), block.index(), block.digest()};
@@ -179,7 +184,8 @@ double Snapshotter::saved_flops(lu::TileId tile) const {
 
 void Snapshotter::review() {
   const lu::Layout& layout = factors_.shard.layout;
-  double unsaved = 0, unsaved_at_end = 0;
+  double unsaved = 0, unsaved_at_end = 0, being_saved = 0;
+  for (const auto& [id, flops] : saving_) being_saved += flops;
   for (const auto& [id, tile] : factors_.shard.tiles) {
     unsaved += layout.flops(id, tile.step) - saved_flops(id);
     unsaved_at_end += layout.flops(id) - saved_flops(id);
@@ -187,14 +193,15 @@ void Snapshotter::review() {
   // Tiles can be recomputed, so a store that is full or failing must not stop the job.
   if (now() < store_failing_until_) return hold_arithmetic(false);
   const bool needed = limit_ > 0 && unsaved_at_end > limit_;
-  while ((saves_every_tile_ || (needed && unsaved > kEagerness * limit_)) &&
-         std::ssize(saving_) < kBlocksInFlight) {
+  while ((saves_every_tile_ || (needed && unsaved - being_saved > kEagerness * limit_)) &&
+         std::ssize(saving_) < tiles_at_once(layout, kElementsSavedAtOnce, kMostSavedAtOnce)) {
     lu::Tile* tile = most_worth_saving();
     if (!tile) break;
-    saving_.insert(tile->id);
+    being_saved += saving_[tile->id] = layout.flops(tile->id, tile->step) - saved_flops(tile->id);
     scope_.spawn([this, tile] {
       if (const Status saved = save(*tile); !saved) {
         JobLog{plan_.job_id(), plan_.epoch()}.warn("A snapshot was not saved: {}", saved.error().message);
+        probe("solve.snapshot_was_not_saved");
         store_failing_until_ = now() + kPauseAfterFailure;
       }
       saving_.erase(tile->id);

@@ -57,7 +57,7 @@ class Snapshotter {
   const wire::Prepare& plan_;
   EngineDriver& driver_;
   SavedTiles saved_;
-  std::set<lu::TileId> saving_;
+  std::map<lu::TileId, double> saving_;  // with the arithmetic that each will have saved
   bool knows_all_workers_ = false;
   double limit_ = 0;
   bool saves_every_tile_ = false;

@@ -4,6 +4,7 @@
 #include "core/probe.hpp"
 #include "job/protocol/packed_columns.hpp"
 #include "job/protocol/refinement_memory.hpp"
+#include "job/protocol/saved_iterates.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
@@ -217,7 +218,8 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   }
   factors.share_holders(request.turn());
   const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());
-  const Buffer start = fetch_iterates(peers_, epoch(), rhs_range, earlier);
+  Buffer start = fetch_iterates(peers_, epoch(), rhs_range, earlier);
+  if (start.empty()) start = saved_iterates(services_, job, factors_->attempt.factors(), rhs_range);
   const IterateBackup backup{peers_, epoch(),
                              request.has_backup() ? std::optional(request.backup()) : std::nullopt};
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
@@ -247,7 +249,9 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
           std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &lane.matrix(),
                           decode_scaling(request.scaling_of_stored(), job.n())));
     }
-    use_backup(system, job, rhs_range, start, backup, services_.settings);
+    start_from(system, job, rhs_range, start);
+    use_backup(system, rhs_range, backup, services_.settings);
+    save_iterates(system, services_, job, factors_->attempt.factors(), rhs_range);
     RefinedBatch batch = refine_batch(system, job, rhs_range, b);
     batch.is_kept = !request.readers().empty() &&
                     batches_.keep(rhs_range, job.n(), rhs_range.count * columns_per_rhs(job), batch.x);

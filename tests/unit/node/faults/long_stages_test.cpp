@@ -100,6 +100,70 @@ TEST_F(LongStage, RepliesThatTheStoreHasLostAreAskedForAgainAndReportedAsLost) {
   });
 }
 
+TEST_F(LongStage, HelpersGoOnFromTheirIteratesAfterAPowerCut) {
+  constexpr Index kOrder = 320, kLoads = 12;
+  cluster.settings.batch_bytes = 4 * kOrder * kNumberBytes;
+  cluster.run([&] {
+    System system("job", kOrder, 1, "dam");
+    const Shape shape{kOrder, kLoads};
+    const Buffer b = Buffer::allocate(shape.rhs_size());
+    for (Index i = 0; i < kOrder * kLoads; ++i) b.as<double>()[i] = std::sin(double(i));
+    system.rhs = {"job", shape, 0, sha256(b.view()), b};
+    system.submission.shape = shape;
+    system.submission.rhs_parts = {system.rhs.digest};
+    system.submission.options.set_method(pb::LOW_RANK);
+    system.submission.options.set_panel_width(16);
+    cluster.upload("a1", system).value();
+    set_work_time(Seconds(0.02));
+    cluster.commit("a1", system).value();
+    run_until([](const pb::Job& job) { return job.progress().phase() == "refining"; });
+    set_work_time(Seconds(1));
+    run_until([](const pb::Job& job) { return job.attempts(0).passes() >= 3; });
+    ASSERT_EQ(job().progress().solved_rhs_count(), 0);
+    for (world::Node& node : cluster.world.nodes()) node.lose_power();
+    for (world::Node& node : cluster.world.nodes()) node.restart();
+    crash_and_finish({});
+    ASSERT_GT(counted("solve.helper_refined_batch"), 0);
+    EXPECT_GE(counted("solve.started_from_kept_iterates"), counted("solve.helper_refined_batch"));
+    EXPECT_TRUE(eventually([&] { return sleep_for(Seconds(5)), saved_replies().empty(); }));
+  });
+}
+
+class LongSharedPasses : public LongStage, public testing::WithParamInterface<pb::Method> {};
+INSTANTIATE_TEST_SUITE_P(ByMethod, LongSharedPasses, testing::Values(pb::DENSE, pb::LOW_RANK));
+
+TEST_P(LongSharedPasses, LeaveALoadCaseItsIteratesWhenTheirCoordinatorIsLost) {
+  const auto record = [&](const std::string& id) {
+    const auto entries = cluster.etcd.entries(control::KeyRange::only(control::kJobs.key(id)));
+    return control::decode<pb::JobRecord>(entries.at(0)).job();
+  };
+  cluster.run([&] {
+    submit(GetParam(), 320, "dam", Seconds(0.02));
+    cluster.result("a1", "job").value();
+    std::vector<System> loads;
+    for (const char* id : {"one", "two", "three"}) {
+      System& load = loads.emplace_back(id, 320, 2 + loads.size(), "dam");
+      load.parts.clear();
+      load.submission.matrix_parts.reset();
+      load.submission.matrix_of = "job";
+      cluster.upload("a1", load).value();
+    }
+    for_each_index(3, 3, [&](Index i) { cluster.commit("a1", loads[i]).value(); }).value();
+    set_work_time(Seconds(1));
+    ASSERT_TRUE(eventually([&] { return counted("solve.joint_call") >= 1; }, Seconds(600)));
+    const auto is_well_on = [&](const System& load) {
+      const pb::Job seen = record(load.submission.job_id);
+      return !seen.attempts().empty() && seen.attempts(0).passes() >= 4;
+    };
+    ASSERT_TRUE(eventually([&] { return std::ranges::any_of(loads, is_well_on); }, Seconds(600)));
+    cluster.world.node(record("one").coordinator()).crash();
+    set_work_time(Seconds(0.001));
+    for (const System& load : loads)
+      ASSERT_TRUE(eventually([&] { return record(load.submission.job_id).state() == pb::SOLVED; }));
+    EXPECT_GE(counted("solve.started_from_kept_iterates"), 2);
+  });
+}
+
 TEST_F(LongStage, AShortOneSavesNothing) {
   cluster.settings.max_lost_work_s = 600;
   cluster.run([&] {

@@ -137,7 +137,32 @@ TEST_F(TightCluster, SnapshotsGiveWayToAVerifiedResultWhenOthersFillTheDisks) {
 class LostWork : public TightCluster {
  protected:
   static constexpr double kBudgetS = 10;
-  LostWork() { cluster.settings.max_lost_work_s = kBudgetS; }
+  explicit LostWork(std::uint64_t seed = 1) : TightCluster(seed) {
+    cluster.settings.max_lost_work_s = kBudgetS;
+  }
+
+  void give_the_smallest_disks_that_take_a_long_job() {
+    const auto least_shares = [&](Worker& worker) {
+      std::vector<Member> workers = worker.members().workers();
+      for (double shares = 4.6;; shares += 0.1) {
+        for (Member& member : workers) member.disk_total = Bytes(shares * kShare);
+        if (check_exposure({kOrder}, pb::FP64, workers, worker.store(), {.max_lost_work_s = 0.002}))
+          return Result(shares);
+      }
+    };
+    resize_disks(cluster.at("a1", least_shares).value());
+  }
+
+  double after_a_power_cut(Index step, const std::set<std::string>& staying_down = {}) {
+    start(1);
+    EXPECT_TRUE(eventually([&] { return job().progress().step() > step; }, Seconds(2000)));
+    for (world::Node& node : cluster.world.nodes()) node.lose_power();
+    for (world::Node& node : cluster.world.nodes()) {
+      if (!staying_down.contains(node.name())) node.restart();
+    }
+    EXPECT_TRUE(gets_solved());
+    return job().recoveries().empty() ? HUGE_VAL : job().recoveries(0).lost_work_s();
+  }
 
   double after_a_minority_crashes_late() {
     start(1);
@@ -180,36 +205,58 @@ TEST_F(LostWork, RefusesAJobWhoseSnapshotsWouldNotFit) {
   });
 }
 
+// A known issue: only its coordinator finds that it needs the dense method.
+TEST_F(LostWork, IsExpectedToFailToRefuseOrSolveAJobThatDoesNotCompress) {
+  cluster.settings.max_lost_work_s = 0.0005;
+  cluster.settings.low_rank_from_n = kOrder;
+  resize_disks(4.6);
+  cluster.run([&] {
+    const System system("job", kOrder, 1);
+    cluster.upload("a1", system).value();
+    const bool refused_or_solved = !cluster.commit("a1", system) || gets_solved();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused_or_solved), "refused_or_solved");
+    EXPECT_TRUE(job().reason().starts_with("this cluster is too small")) << job().reason();
+  });
+}
+
 TEST_F(LostWork, StaysWithinTheBudgetOnTheSmallestDisksThatTakeALongJob) {
   cluster.run([&] {
-    const auto least_shares = [&](Worker& worker) {
-      std::vector<Member> workers = worker.members().workers();
-      for (double shares = 4.6;; shares += 0.1) {
-        for (Member& member : workers) member.disk_total = Bytes(shares * kShare);
-        if (check_exposure({kOrder}, pb::FP64, workers, worker.store(), {.max_lost_work_s = 0.002}))
-          return Result(shares);
-      }
-    };
-    resize_disks(cluster.at("a1", least_shares).value());
+    give_the_smallest_disks_that_take_a_long_job();
     EXPECT_LE(after_a_minority_crashes_late(), kBudgetS);
   });
 }
 
-TEST_F(LostWork, IsExpectedToFailToStayWithinTheBudgetThroughAPowerCut) {
+TEST_F(LostWork, StaysWithinTheBudgetThroughAPowerCut) {
+  cluster.run([&] { EXPECT_LE(after_a_power_cut(28), kBudgetS); });
+}
+
+TEST_F(LostWork, StaysWithinTheBudgetThroughAPowerCutAfterWhichAMinorityStaysDown) {
+  cluster.run([&] { EXPECT_LE(after_a_power_cut(14, {"b2", "c2", "d2"}), kBudgetS); });
+}
+
+TEST_F(LostWork, StaysWithinTheBudgetThroughAPowerCutOnDisksWithRoomForSnapshots) {
+  resize_disks(12);
+  cluster.run([&] { EXPECT_LE(after_a_power_cut(28), kBudgetS); });
+}
+
+// A known issue: they have no room for a tile's new snapshot beside its old one.
+TEST_F(LostWork, IsExpectedToFailToStayWithinTheBudgetThroughAPowerCutOnTheSmallestDisks) {
   cluster.run([&] {
-    start(1);
-    ASSERT_TRUE(eventually([&] { return job().progress().step() > 28; }, Seconds(2000)));
-    for (world::Node& node : cluster.world.nodes()) node.lose_power();
-    for (world::Node& node : cluster.world.nodes()) node.restart();
-    EXPECT_TRUE(gets_solved());
-    ASSERT_FALSE(job().recoveries().empty());
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(job().recoveries(0).lost_work_s(), kBudgetS), "");
+    give_the_smallest_disks_that_take_a_long_job();
+    const double lost_s = after_a_power_cut(28);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost_s, kBudgetS), "lost_s");
   });
 }
 
+class RepeatedFaults : public LostWork, public testing::WithParamInterface<int> {
+ protected:
+  RepeatedFaults() : LostWork(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedFaults, testing::Range(1, 9));
+
 // Each fault may cost the budget. Half as much is left after each, and those three halves would do for a
 // step.
-TEST_F(LostWork, LetsAJobGetOnBetweenFaultsThatAreOverABudgetApart) {
+TEST_P(RepeatedFaults, LetAJobGetOnIfTheyAreOverABudgetApart) {
   constexpr double kLongBudgetS = 100;  // beside which noticing a fault takes no time
   cluster.settings.max_lost_work_s = kLongBudgetS;
   cluster.run([&] {
