@@ -60,6 +60,10 @@ void look_large() {
   std::ignore = ::write(::open("/proc/self/oom_score_adj", O_WRONLY), "1000", 4);
   ::dup2(line, STDIN_FILENO);
   ::closefrom(STDIN_FILENO + 1);
+  // The closing of the line ends it even while it is stopped.
+  ::fcntl(STDIN_FILENO, F_SETOWN, ::getpid());
+  ::fcntl(STDIN_FILENO, F_SETSIG, SIGKILL);
+  ::fcntl(STDIN_FILENO, F_SETFL, O_ASYNC);
   std::ignore =
       ::mmap(nullptr, kBallast, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
   look_large();
