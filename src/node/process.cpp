@@ -224,9 +224,9 @@ void keep_worker(std::unique_ptr<RealWorker>& worker, EventLoop& loop, const Nod
 }
 
 void run_worker(const NodeConfig& config) {
-  // A worker that holds little is not the kernel's next victim.
+  // A worker that holds little, or whose models hold much, is not the kernel's next victim.
   keep_decoy([much = std::min(spendable_memory(config.settings), memory_limit()) / 2] {
-    if (anonymous_memory() > much) restart_for_memory();
+    if (anonymous_memory() > much && matrix::sandboxed_memory() < much / 8) restart_for_memory();
   });
   const int stop = stop_descriptor();
   job::process_outgrows = outgrows;
