@@ -22,7 +22,7 @@ Refusing such jobs would keep the promise, but they are solved today.
 
 **Tests.** `LostWork.StaysWithinTheBudgetThroughAPowerCut…`, and `RepeatedFaults` on eight seeds, of which three failed before.
 
-**Cost.** The two tests `…restores_lost_tiles_from_a_snapshot` took 164 and 97 s, beside 153 and 108 s without the fix, on one overloaded machine.
+**Cost.** The two tests `…restores_lost_tiles_from_a_snapshot` ran beside the old code on one overloaded machine. The real one took 164 and 91 s against 153 and 105, and the complex one 97 and 233 s against 108 and 180.
 By [1731](1731-the-ten-minutes-by-calculation.md)'s figures, a worker of the largest FP64 job may have 500 s unsaved where it had 1,020. On links of 1 Gbit/s that job will wait for the store. That was not run.
 
 **Left,** each with an expected failure.
