@@ -25,11 +25,15 @@ void farsolve_model_fill(const farsolve_model* model, const int64_t* rows, int64
 """
 
 
-def test_a_minority_of_small_workers_fails_no_model(new_cluster: NewCluster, scratch: Path) -> None:
+def build_model(source: str, scratch: Path) -> None:
     package = program().parents[1] / "lib/pkgconfig/farsolve-model.pc"
     flags = subprocess.check_output(["pkg-config", "--cflags", "--libs", package], text=True).split()
-    (scratch / "model.c").write_text(SOURCE)
+    (scratch / "model.c").write_text(source)
     subprocess.run(["cc", "-static", scratch / "model.c", *flags, "-o", scratch / "model"], check=True)
+
+
+def test_a_minority_of_small_workers_fails_no_model(new_cluster: NewCluster, scratch: Path) -> None:
+    build_model(SOURCE, scratch)
     np.save(scratch / "b.npy", np.ones(1200))
     cluster = new_cluster(rtt_ms=0, settings={"memory_mb": 4000})
     small = [cluster.node(name) for name in ("worker3", "worker5", "worker6")]
