@@ -6,8 +6,8 @@
 
 **Fix.** An attached handle takes one too: in Python at once, and in C, Fortran and Octave with its first solve. If it lives for three seconds and finds the matrix pinned, it renews the pin, for ten minutes at a time. A cache stays a cache, and a reader cannot pin.
 
-**Left.** The job has one flag for all its holders, so the first to end clears it. Another that stands still beyond the pin then loses the matrix. We tried never to clear it, but then a sole holder's matrix outlives its `keep`. The pin would have to name its holders.
+**Left.** The job has one flag for all its holders, so the first to end clears it. Another that stands still beyond the pin then loses the matrix. We tried never to clear it, but then a sole holder's matrix outlives its `keep`. [2461](2461-one-holders-exit-evicted-anothers-matrix.md) has the pin name its holders.
 
-**Tests.** `test_an_attached_handle_renews_the_pin_that_it_finds`. `test_one_holders_end_leaves_a_named_matrix_to_another_that_stands_still` is expected to fail.
+**Tests.** `test_an_attached_handle_renews_the_pin_that_it_finds`.
 
 **Cost.** A thread for each such handle, and up to ten more minutes of the pin.

@@ -522,3 +522,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2604 [One worker with less memory failed a sound model](2604-a-small-worker-failed-a-sound-model.md)
 - 2605 [Eleven passes where three are usual](2605-eleven-passes.md)
 - 2606 [A model that differs between processes was solved](2606-an-unsteady-model-was-solved.md)
+- 2461 [One holder's exit evicted another's matrix](2461-one-holders-exit-evicted-anothers-matrix.md)

@@ -24,7 +24,8 @@ constexpr double kUntilRenewal = 1.0 / 4, kUntilRetry = 1.0 / 100;
 
 class Lease {
  public:
-  Lease(const LeaseTerms& terms, Connect connect) : terms_(terms), connect_(std::move(connect)) {}
+  Lease(const std::string& name, const LeaseTerms& terms, Connect connect)
+      : name_(name), terms_(terms), connect_(std::move(connect)) {}
 
   void run() noexcept {
     std::unique_lock lock(mutex_);
@@ -102,7 +103,7 @@ class Lease {
       if (terms_.is_attached && !has_renewed_ &&
           client::status(*connect(), terms_.id, {}, terms_.input)->at("matrix").at("pinned") == false)
         return;
-      const auto pinned = client::pin(*connect(), terms_.id, terms_.input, {terms_.keep, true});
+      const auto pinned = client::pin(*connect(), terms_.id, terms_.input, {terms_.keep, true, name_});
       has_renewed_ |= bool(pinned);
       // One that is attached may be a reader's, who cannot pin.
       if (!pinned && (!terms_.is_attached || pinned.error().code == Code::unavailable)) pinned.value();
@@ -114,13 +115,15 @@ class Lease {
   bool try_to_part() {
     if (parting_ == Parting::nothing) return true;
     return succeeds([this] {
-      const auto pin = parting_ == Parting::unpin ? client::Pin{"none", true} : client::Pin{.held = false};
+      const auto pin =
+          parting_ == Parting::unpin ? client::Pin{"none", true, name_} : client::Pin{"", false, name_};
       const auto done = parting_ == Parting::erase ? client::erase(*connect_(), terms_.id)
                                                    : client::pin(*connect_(), terms_.id, terms_.input, pin);
       if (!done && done.error().code == Code::unavailable) done.value();
     });
   }
 
+  const std::string name_;
   const LeaseTerms terms_;
   const Connect connect_;
   const Seconds time_{parse_keep(terms_.keep).value()};
@@ -171,7 +174,7 @@ void end_at_exit() noexcept try {
 }  // namespace
 
 void take_lease(const std::string& name, const LeaseTerms& terms, const Connect& connect) {
-  const auto lease = std::make_shared<Lease>(terms, connect);
+  const auto lease = std::make_shared<Lease>(name, terms, connect);
   with_leases([&](Leases& leases) {
     if (leases.contains(name) && terms.is_attached) return;
     if (leases.contains(name)) return leases[name]->set_parting(terms.parting);

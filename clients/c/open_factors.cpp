@@ -22,7 +22,7 @@ Json OpenJob::factor(const std::function<Numbers()>& checked_a) {
 
   lease({id_, job.at("input_sha256"), keep,
          id_is_made_up_ && !has_offered_loads_ ? Parting::erase : Parting::expire});
-  client::pin_factored(cluster_, job, {keep, true}, [&] {
+  client::pin_factored(cluster_, job, {keep, true, lease_}, [&] {
     if (blocks_ && !checked_a) takes_blocks_ = true, blocks_->send_again_what_is_put();
     commit_without_loads(checked_a);
   });
@@ -38,7 +38,7 @@ void OpenJob::hold_only_copy(bool pin_outlasts_handle) {
   if (committed_) {
     const client::HeldMatrix matrix = held_matrix();
     const std::string keep = keep_for_factors();
-    if (has_offered_loads_) client::pin_factored(cluster_, matrix.document(), {keep, true}, nullptr);
+    if (has_offered_loads_) client::pin_factored(cluster_, matrix.document(), {keep, true, lease_}, nullptr);
     return lease({id_, matrix.input, keep, parting});
   }
   // If no pin can be had, the cache still serves.

@@ -145,7 +145,6 @@ def test_the_matrix_of_a_crashed_program_is_freed_once_its_room_is_needed(new_cl
         client.lu_attach(name).solve(np.ones(1900))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pin does not name its holders")
 def test_one_holders_end_leaves_a_named_matrix_to_another_that_stands_still(cluster: Cluster) -> None:
     script = (f"import farsolve, numpy; lu = farsolve.lu_factor(numpy.eye(5), id='{(name := new_id())}',"
               "keep='3s'); print(flush=True); input(); print(lu.solve(numpy.ones(5)).sum())")

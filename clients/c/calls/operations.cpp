@@ -244,7 +244,7 @@ Json factor(Call& call, const Json& request) {
   Json job = wait(call, named);
   if (job.at("state") != "solved") return job;
   if (!submission.id_is_generated) hold(job.at("input_sha256"), Parting::expire);
-  job = client::pin_factored(call.cluster(), job, {submission.keep, true}, send);
+  job = client::pin_factored(call.cluster(), job, {submission.keep, true, text(request, "lease")}, send);
   client::HeldMatrix matrix = client::HeldMatrix::of(job);
   client::get_ready(call.cluster(), matrix);
   job.update(matrix.document());

@@ -11,6 +11,7 @@ Result<Json> pin(Failover& cluster, const std::string& id, const std::string& in
   if (!input.empty()) target += "&input=" + escape(input);
   if (!wanted.keep.empty()) target += "&keep=" + escape(wanted.keep);
   if (wanted.held) target += fmt::format("&held={:d}", *wanted.held);
+  if (!wanted.holder.empty()) target += "&holder=" + escape(wanted.holder);
   return cluster.call({"POST", target});
 }
 

@@ -22,7 +22,8 @@ inline std::string keep_for_factors(const std::string& asked, const char* otherw
 struct Pin {
   std::string keep = {};  // see parse_keep()
   std::optional<bool> held =
-      {};  // a program may come back for it, so it stays after that while there is room
+      {};                   // a program may come back for it, so it stays after that while there is room
+  std::string holder = {};  // so that one program's leaving does not speak for another
   bool can_send = false;
 };
 

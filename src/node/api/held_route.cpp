@@ -97,8 +97,9 @@ Json document_of(const SolvedHeld& solved, const std::vector<Member>& hosts) {
 
 HttpReply Api::pin(const HttpRequest& request) {
   const std::string id = managed_job(request);
-  refuse_other_parameters(request, {"input", "keep", "held", "can_send"});
-  PinOrder order{.can_send = parameter(request, "can_send") == "1",
+  refuse_other_parameters(request, {"input", "keep", "held", "holder", "can_send"});
+  PinOrder order{.holder = parameter(request, "holder"),
+                 .can_send = parameter(request, "can_send") == "1",
                  .check_client_waits = request.check_client_waits};
   if (request.query.contains("input")) order.input = parse_digest(parameter(request, "input"));
   if (request.query.contains("keep")) order.keep_s = parse_keep(parameter(request, "keep")).value();

@@ -1,5 +1,7 @@
 #include "node/uploads/pinning.hpp"
 
+#include <set>
+
 #include "control/jobs/pins.hpp"
 #include "core/api/patched_matrix.hpp"
 #include "node/jobs/promised_room.hpp"
@@ -11,6 +13,17 @@ namespace {
 
 // A pin with less left may be over by the time that its renewal is written.
 constexpr double kLongestWriteS = 30;
+
+constexpr std::size_t kMostHolders = 16;
+
+void note_holder(pb::Pin& pin, const std::string& holder, bool holds) {
+  std::set<std::uint64_t> holders;
+  if (pin.held() && (holds || !holder.empty())) holders = {pin.holders().begin(), pin.holders().end()};
+  holders.erase(checksum(holder));
+  if (holds) holders.insert(holders.size() < kMostHolders ? checksum(holder) : 0);
+  pin.mutable_holders()->Assign(holders.begin(), holders.end());
+  pin.set_held(!holders.empty());
+}
 
 class Pinning : PinServices {
  public:
@@ -59,7 +72,7 @@ class Pinning : PinServices {
       order_.check_client_waits();
       const double now_s = this_runtime().cluster_time_s();
       pb::Pin& pin = control::pin_to_change(job);
-      if (order_.held) pin.set_held(*order_.held);
+      if (order_.held) note_holder(pin, order_.holder, *order_.held);
       if (order_.keep_s == 0) pin.clear_until_s();
       if (!(order_.keep_s > 0)) return;
       if (is_in_doubt || pin.until_s() < now_s + kLongestWriteS) pin.set_unchecked(true);

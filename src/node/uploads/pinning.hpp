@@ -11,6 +11,7 @@ struct PinOrder {
   std::optional<Digest> input = {};   // of the only job that is meant
   std::optional<double> keep_s = {};  // at least so long from now. Zero ends the pin
   std::optional<bool> held = {};      // see pb::Pin
+  std::string holder = {};            // without one, `held` speaks for all
   bool can_send = false;              // the client has the matrix
   std::function<void()> check_client_waits = [] {};
 };
