@@ -5,8 +5,9 @@
 namespace farsolve::node {
 namespace {
 
-class SmallJobs : public testing::Test {
- protected:
+struct SmallJobCluster {
+  explicit SmallJobCluster(std::uint64_t seed = 1) : cluster(seed) {}
+
   static System load_case(const std::string& id, const System& lender, examples::Seed seed) {
     System system(id, lender.submission.shape.n, seed);
     system.submission.matrix_parts.reset();
@@ -55,19 +56,35 @@ class SmallJobs : public testing::Test {
   }
 
   const std::vector<std::string> names{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
-  Cluster cluster{1};
+  Cluster cluster;
 };
 
-TEST_F(SmallJobs, OneTakesUnderASecond) {
-  cluster.run([&] {
-    for (const std::string& via : names) {
-      const System system(via, 40, 1);
-      const Instant began = now();
-      EXPECT_EQ(solve(via, system).state(), pb::SOLVED);
-      EXPECT_LT(Seconds(now() - began).count(), 1) << via;
-      expect_right(system, system);
-    }
-  });
+class SmallJobs : public testing::Test, public SmallJobCluster {};
+
+// A seed's links and timers move one job by a tenth of a second, and the mean of all by a few thousandths.
+TEST(SmallJob, OneTakesUnderASecond) {
+  constexpr std::uint64_t kSeeds = 96;
+  std::map<std::string, double> mean_s;
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    SmallJobCluster each(seed);
+    each.cluster.run([&] {
+      for (const std::string& via : each.names) {
+        const System system(via, 40, 1);
+        const Instant began = now();
+        EXPECT_EQ(each.solve(via, system).state(), pb::SOLVED);
+        const double took_s = Seconds(now() - began).count();
+        EXPECT_LT(took_s, 1.25) << via << " in seed " << seed;
+        mean_s[via] += took_s / kSeeds;
+        each.expect_right(system, system);
+      }
+    });
+  }
+  double mean_of_all_s = 0;
+  for (const auto& [via, each_s] : mean_s) {
+    EXPECT_LT(each_s, 0.97) << via;
+    mean_of_all_s += each_s / double(mean_s.size());
+  }
+  EXPECT_LT(mean_of_all_s, 0.94);  // which leaves no room for one more round trip between the sites
 }
 
 TEST_F(SmallJobs, FortyTakeLittleLongerThanOne) {
