@@ -1,6 +1,6 @@
 # A crowd on narrow links cost a small cluster its quorum
 
-**Found by** trying [2109](2109-a-crowd-cost-the-quorum.md) on real local clusters. A thousand threads opened one upload at once, and each put a part of 1 to 1.5 MB. One run each, on a machine that others kept overloaded:
+**Found by** trying [2109](2109-a-crowd-cost-the-quorum.md) on real local clusters. A thousand threads opened one upload at once, and each put a part of 1 to 1.5 MB. One run each, on an overloaded machine:
 
 | workers | Mbit/s | | openings refused | warnings of no quorum | longest queue, s |
 |---|---|---|---|---|---|

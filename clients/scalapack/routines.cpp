@@ -48,6 +48,29 @@ bool unpin_what_cannot_be_used(const char* name, const Grid& grid) {
   return !may_solve;
 }
 
+// As ScaLAPACK's own routines want them, and ours do not.
+bool are_aligned(const Grid& grid, const Submatrix& a, const Submatrix& b) {
+  const int tile = a.layout.tile_rows;
+  const auto place_of_first_row = [&](const Submatrix& each) {
+    return (each.first_row - 1 + int64_t{tile} * each.layout.first_grid_row) % (int64_t{tile} * grid.rows);
+  };
+  return a.layout.tile_cols == tile && (a.first_row - 1) % tile == 0 && (a.first_col - 1) % tile == 0 &&
+         (b.cols == 0 || (b.layout.tile_rows == tile && place_of_first_row(b) == place_of_first_row(a)));
+}
+
+std::atomic<bool> has_asked_for_factors = false;  // by p?getrf
+
+// If ScaLAPACK cannot take A, a loop that has wanted only x so far has no other way to go on.
+bool unpin_what_was_only_solved(const char* name, const Grid& grid) {
+  const bool may_solve = grid.largest(has_asked_for_factors.load());
+  if (grid.is_root()) {
+    say(name, may_solve ? "for that, A and B must be aligned with square blocks"
+                        : "ScaLAPACK cannot take this layout, so the earlier matrices are no longer pinned");
+  }
+  if (!may_solve) Factors::unpin_all();
+  return !may_solve;
+}
+
 // With a b that has no columns, this is p?getrf. Returns INFO, or nothing if A is left to ScaLAPACK.
 std::optional<int> gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) {
   if (a.layout.has_wide_integers())
@@ -57,8 +80,9 @@ std::optional<int> gesv(const char* name, const Submatrix& a, int* pivots, const
   if (const int info = check_arguments(name, grid, a, b, 1); info != 0 || a.rows == 0) return info;
   std::optional<CollectiveSolve> solve(std::in_place, grid, a, b, name);
   std::optional<int> outcome = solve->factor_and_solve();
-  if (!outcome && hidden(name)) return std::nullopt;
-  if (!outcome && unpin_what_cannot_be_used(name, grid))
+  if (b.cols == 0) has_asked_for_factors = true;
+  if (!outcome && hidden(name) && are_aligned(grid, a, b)) return std::nullopt;
+  if (!outcome && (hidden(name) ? unpin_what_was_only_solved : unpin_what_cannot_be_used)(name, grid))
     outcome = solve.emplace(grid, a, b, name).factor_and_solve();
   if (!outcome) Factors::conclude(FARSOLVE_UNAVAILABLE, {}, a.marked_share(grid), a.rows, 0);
   const int info = outcome.value_or(kInfoFailed);

@@ -156,8 +156,9 @@ def test_a_sweep_that_is_under_way_waits_for_the_quorum(new_cluster: NewCluster,
         """, cluster.config)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="glibc allocates a thread's variables")
-def test_after_dlopen_a_small_factorisation_needs_no_memory(scratch: Path) -> None:
+@pytest.mark.parametrize("lack", [0, pytest.param(1, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="glibc allocates a thread's variables"))])
+def test_after_dlopen_a_small_factorisation_needs_no_memory(scratch: Path, lack: int) -> None:
     (scratch / "p.c").write_text("""
         #include <dlfcn.h>
         void* __libc_malloc(size_t size);
@@ -168,9 +169,9 @@ def test_after_dlopen_a_small_factorisation_needs_no_memory(scratch: Path) -> No
           void (*dgetrf)() = dlsym(dlopen(words[1], RTLD_NOW), "dgetrf_");
           int n = 0, lda = 1, pivot, info;
           double a;
-          return exhausted = 1, dgetrf(&n, &n, &a, &lda, &pivot, &info), info;
+          return exhausted = LACK, dgetrf(&n, &n, &a, &lda, &pivot, &info), info;
         }""")
-    run(scratch, f"cc p.c; ./a.out {LIB}/libfarsolve_lapack.so")
+    run(scratch, f"cc -DLACK={lack} p.c; ./a.out {LIB}/libfarsolve_lapack.so")
 
 
 def test_a_program_can_vouch_for_its_numbers(cluster: Cluster, scratch: Path) -> None:

@@ -472,7 +472,6 @@ TEST(Simulation, AJobThatIsPausedOrLeavesAWorkerOutIsSolvedInTheEnd) {
   }
 }
 
-// See journal/0880, 0882, 0883, 0951 and 1555.
 // Which rival wins depends on every timer. Here each has an id of its own, and so gets its verdict.
 TEST(Simulation, RefusesNoneOfTheSoundSystemsThatWereOnceRivals) {
   Campaign campaign{.first = 166, .last = 166};
@@ -487,6 +486,7 @@ TEST(Simulation, RefusesNoneOfTheSoundSystemsThatWereOnceRivals) {
   EXPECT_TRUE(campaign.run().failures.empty());
 }
 
+// See journal/0880, 0882, 0883, 0951 and 1555.
 TEST(Simulation, KeepsEveryPromiseOnSeedsThatOnceFailed) {
   using Case = std::pair<decltype(&Scenario::draw), Seed>;
   for (const auto& [draw, seed] :
