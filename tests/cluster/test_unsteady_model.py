@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import numpy as np
-import pytest
 from common import NewCluster
 from test_model_memory import build_model
 
@@ -23,11 +22,10 @@ void farsolve_model_fill(const farsolve_model* model, const int64_t* rows, int64
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one process can evaluate all of a small job")
 def test_a_row_that_differs_between_processes_fails_its_job(new_cluster: NewCluster, scratch: Path) -> None:
     build_model(SOURCE, scratch)
     np.save(scratch / "b.npy", np.ones(200))
     cluster = new_cluster(workers=4, rtt_ms=0, settings={"threads": 1})
     for _ in range(30):  # a sample of the rows may have that one
         reply = cluster.run("solve", "--model", scratch / "model", scratch / "b.npy", "-o", scratch / "x.npy")
-        assert reply.code != 0
+        assert reply.code != 0 and "not deterministic" in reply.stderr

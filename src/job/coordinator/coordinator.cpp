@@ -124,6 +124,7 @@ class Coordinator {
     pb::Job& job = job_journal.job();
     if (job.attempts().empty())
       job.mutable_timing()->set_started_at_s(services_.runtime.cluster_time_s() - elapsed_s());
+    referee_.look_for_precedent(job);
     if (const auto answer = turn_->answer) return turn_.reset(), take_answer(job_journal, *answer);
     if ((carried_.exclusions.all_others = goes_alone(job)))
       probe("solve.went_alone"), job_journal.keep_log_back();
@@ -407,6 +408,8 @@ class Coordinator {
     store_result(services_, job_journal, solved, before_waiting);
     wait_while_held(job_id_, "publishing", services_.directory.self().name);
     job_journal.attempt().set_outcome("solved");
+    if (job_journal.job().matrix().has_computed())
+      job_journal.attempt().set_detail(referee_.precedent(job_journal.job()));
     job_journal.job().mutable_progress()->set_fraction(1);
     end(job_journal, pb::SOLVED, "");
   }

@@ -88,6 +88,7 @@ pb::Job Guest::job_for_epoch() const {
 void Guest::run_epoch(pb::Job guest) {
   JobJournal job_journal(services_, std::move(guest));
   const pb::Job& job = job_journal.job();
+  referee_.hold_to(job_);
   if (const auto failure = referee_.rule(job).failure) throw Failure({Code::failed, *failure});
   Carried carried{.adaptive_timeout = AdaptiveTimeout(services_.settings),
                   .job_started = now(),

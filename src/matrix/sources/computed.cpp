@@ -10,6 +10,8 @@ namespace farsolve::matrix {
 namespace {
 
 constexpr Bytes kMostRowBytesAtOnce = 32 * kMiB;
+// Of a program's CPU time. It covers all of a small matrix, and is little beside a pass over a large one.
+constexpr Seconds kTimeForSecondProcesses{0.25};
 
 class ComputedSource final : public Source, public Entries {
  public:
@@ -91,11 +93,33 @@ class ComputedSource final : public Source, public Entries {
     for (const auto& [part, sum] : model_->checksums()) {
       if (!vouched_.contains(part)) report.add_parts(part), report.add_checksums(sum);
     }
+    repeat_in_new_process(report);
     referee_(report);
     vouched_.insert(report.parts().begin(), report.parts().end());
   }
 
  private:
+  // Or else one process could give all passes the same chance value, as of an uninitialised variable.
+  void repeat_in_new_process(const pb::ModelReport& report) const {
+    std::map<Index, std::uint64_t> fresh;
+    for (int i = 0; i < report.parts_size(); ++i) {
+      if (!known_before_.contains(report.parts(i))) fresh[report.parts(i)] = report.checksums(i);
+    }
+    const Seconds left = kTimeForSecondProcesses - repeated_for_;
+    if (fresh.empty() || left <= Seconds(0)) return;
+    Seconds spent{};
+    run([&](Evaluator& evaluator) {
+      evaluator.end_process();
+      for (const auto& [part, sum] : fresh) {
+        if (evaluator.evaluate(tiles_of(shape_.n, shape_.dtype, part)) != sum)
+          throw evaluator.fault_of_program(not_deterministic(shape_.n, part));
+        evaluator.with_process([&](ModelProcess& process) { spent = process.cpu_time(); });
+        if (spent >= left) break;
+      }
+    });
+    repeated_for_ += spent;
+  }
+
   void run(const std::function<void(Evaluator&)>& work) const {
     use_model([&](Model& model) { model.run(work); });
   }
@@ -104,7 +128,10 @@ class ComputedSource final : public Source, public Entries {
   void use_model(const std::function<void(Model&)>& use) const {
     std::optional<ModelFailure> failure;
     try {
-      if (!model_) model_ = models_.open(computed_, shape_.n, shape_.dtype);
+      if (!model_) {
+        model_ = models_.open(computed_, shape_.n, shape_.dtype);
+        known_before_ = model_->checksums();
+      }
       return use(*model_);
     } catch (const ModelFailure& thrown) {
       failure = thrown;
@@ -122,6 +149,8 @@ class ComputedSource final : public Source, public Entries {
   mutable std::shared_ptr<Model>
       model_;  // from its first use: a worker that cannot run it is asked for nothing
   mutable std::set<Index> vouched_;
+  mutable std::map<Index, std::uint64_t> known_before_;  // to the worker, from earlier epochs
+  mutable Seconds repeated_for_{};
 };
 
 }  // namespace

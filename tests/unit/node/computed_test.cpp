@@ -1,5 +1,6 @@
 // Who is blamed when a model's program goes wrong, and what the store keeps of it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
@@ -42,6 +43,23 @@ class Computed : public testing::Test {
     });
   }
 
+  // With the same b.
+  void submit_load_case(const std::string& id, const std::string& matrix_of = "job") {
+    System system(id, kOrder, 1, "dam");
+    system.parts.clear();
+    system.submission.matrix_parts.reset();
+    system.submission.matrix_of = matrix_of;
+    system.submission.options.set_panel_width(16);
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+  }
+
+  // So that no worker remembers its bits.
+  void restart_workers() {
+    for (const auto& [name, launcher] : launchers) cluster.world.node(name).restart();
+    ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
+  }
+
   pb::Job ending(const std::string& id = "job") {
     pb::Job job;
     const auto look = [&](Worker& w) { return w.jobs().status(id, Seconds(3)); };
@@ -69,6 +87,9 @@ class Computed : public testing::Test {
     launchers[worker].meddle = [=](Indices rows, std::span<double> entries) {
       if (std::ranges::count(rows, row) > 0) deed(entries[0]);
     };
+  }
+  void change_a_row(const std::string& worker) {
+    on_row(worker, kUnsampledRow, [](double& entry) { entry *= 1.001; });
   }
   void give_other_bits(const std::string& worker) {
     launchers[worker].meddle = [](Indices, std::span<double> entries) {
@@ -156,6 +177,70 @@ TEST_P(OneWorkerOfEight, WithoutASandboxIsLeftOut) {
   cluster.run([&] { submit().value(), expect_solved(); });
 }
 
+TEST_P(OneWorkerOfEight, WhoseRowHasChangedFailsNoLoadCase) {
+  cluster.run([&] {
+    submit().value(), expect_solved();
+    restart_workers();
+    change_a_row(GetParam());
+    submit_load_case("case"), expect_solved("case");
+  });
+}
+
+TEST_F(Computed, ALoadCaseFailsIfARowHasChangedEverywhereSinceItsMatrixWasSolved) {
+  cluster.run([&] {
+    submit().value(), expect_solved();
+    restart_workers();
+    submit_load_case("steady"), expect_solved("steady");
+    restart_workers();
+    for (const auto& [name, launcher] : launchers) change_a_row(name);
+    for (const auto& [id, lender] : {std::pair("one", "job"), {"two", "steady"}, {"three", "one"}}) {
+      submit_load_case(id, lender);
+      EXPECT_THAT(ending(id).reason(), HasSubstr("not deterministic")) << id;
+    }
+  });
+}
+
+TEST_F(Computed, CachedRowsDoNotHideAnUnsteadyOneFromTheJobOrItsLoadCase) {
+  double calls = 0;
+  for (auto& [name, launcher] : launchers) {
+    launcher.ns_per_entry = 100;
+    on_row(name, kUnsampledRow, [&](double& entry) { entry *= 1 + 1e-6 * ++calls; });
+  }
+  cluster.run([&] {
+    submit().value();
+    EXPECT_THAT(ending().reason(), HasSubstr("different bits for rows 20 to 24"));
+    submit_load_case("case");
+    EXPECT_THAT(ending("case").reason(), HasSubstr("different bits for rows 20 to 24"));
+  });
+}
+
+TEST_F(Computed, ALoadCaseIsSolvedOnNewProcessorsThatRoundOtherwise) {
+  cluster.run([&] {
+    submit().value(), expect_solved();
+    for (auto& [name, launcher] : launchers) {
+      launcher.kind = 2;
+      on_row(name, kUnsampledRow, [](double& entry) { entry = std::nextafter(entry, 9); });
+    }
+    restart_workers();
+    submit_load_case("case"), expect_solved("case");
+  });
+}
+
+TEST_F(Computed, IsExpectedToFailToNoticeAChangedRowOnceTheSolvedJobIsDeleted) {
+  pb::JobState state{};
+  cluster.run([&] {
+    submit().value(), expect_solved();
+    restart_workers();
+    for (const auto& [name, launcher] : launchers) change_a_row(name);
+    cluster.world.conditions().work_time = Seconds(0.7);
+    submit_load_case("ahead"), submit_load_case("case");
+    cluster.at("a1", [](Worker& w) { return w.jobs().erase("job"); }).value();
+    cluster.world.conditions().work_time = Seconds(0.001);
+    state = ending("case").state();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, pb::FAILED), "state");
+}
+
 TEST_F(Computed, MachinesThatKillTheProgramOrLackItsInstructionsAreLeftOut) {
   launchers["d1"].kind = 2;
   fail_always("d1", pb::ModelFault::PROCESSOR);
@@ -228,7 +313,7 @@ TEST_F(Computed, OneBitThatChangesBetweenPassesFailsTheJob) {
   });
 }
 
-TEST_F(Computed, DearRowsAreEvaluatedOnce) {
+TEST_F(Computed, DearRowsAreEvaluatedOnceAndRepeatedOnce) {
   std::map<std::string, Index> calls;
   for (auto& [name, launcher] : launchers) {
     launcher.ns_per_entry = 100;
@@ -237,7 +322,7 @@ TEST_F(Computed, DearRowsAreEvaluatedOnce) {
   cluster.run([&] {
     submit().value(), expect_solved();
     EXPECT_FALSE(calls.empty());
-    EXPECT_THAT(calls, testing::Each(testing::Pair(testing::_, 1)));
+    EXPECT_THAT(calls, testing::Each(testing::Pair(testing::_, 2)));
   });
 }
 

@@ -160,6 +160,27 @@ TEST_P(Held, AnswerBothTranspositionsWithoutAJobAndAreLetGoWhenIdle) {
   });
 }
 
+class HeldModel : public Held {};
+INSTANTIATE_TEST_SUITE_P(Factors, HeldModel, testing::Values("computed"));
+
+TEST_P(HeldModel, AnswersNothingOnceARowHasChangedEverywhere) {
+  cluster.run([&] {
+    factor();
+    ask("a1").value();
+    sleep_for(Seconds(120));  // the workers close the model, and forget its bits
+    ask("a1").value();
+    sleep_for(Seconds(120));
+    for (auto& [name, launcher] : launchers) {
+      launcher.meddle = [](matrix::Indices rows, std::span<double> entries) {
+        if (std::ranges::count(rows, 20) > 0) entries[0] = std::nextafter(entries[0], 9);
+      };
+    }
+    const auto reply = ask("a1");
+    ASSERT_FALSE(reply);
+    EXPECT_THAT(reply.error().message, testing::HasSubstr("not deterministic"));
+  });
+}
+
 TEST_P(Held, NeverDisturbALoadCaseOnTheSameFactors) {
   cluster.run([&] {
     factor();

@@ -62,32 +62,53 @@ Result<With<pb::ModelTrial>> ModelReferee::ask_one(const Member& worker, const p
 }
 
 void ModelReferee::confirm(const pb::Job& job) {
-  constexpr Index kMostAsked = 4;
   if (first_claims_.empty()) return;
-  const auto parts_unknown_to = [this](std::uint64_t processor) {
-    std::vector<Index> parts;
-    for (const auto& [part, claim] : first_claims_) {
-      if (!claim.processors.contains(processor)) parts.push_back(part);
-    }
-    return parts;
-  };
-  for (const std::uint64_t processor : first_claims_.begin()->second.processors) {
-    if (parts_unknown_to(processor).empty()) return;
+  if (!processor_of_all_parts()) {
+    const std::vector<Member> alike = commonest_kind(job);
+    evaluate_again(job, parts_unknown_to(alike[0].processor), alike);
   }
+  compare_with_precedent(job);
+}
+
+std::vector<Index> ModelReferee::parts_unknown_to(std::uint64_t processor) const {
+  std::vector<Index> parts;
+  for (const auto& [part, claim] : first_claims_) {
+    if (!claim.processors.contains(processor)) parts.push_back(part);
+  }
+  return parts;
+}
+
+std::optional<std::uint64_t> ModelReferee::processor_of_all_parts() const {
+  if (first_claims_.empty()) return std::nullopt;
+  for (const std::uint64_t processor : first_claims_.begin()->second.processors) {
+    if (parts_unknown_to(processor).empty()) return processor;
+  }
+  return std::nullopt;
+}
+
+std::vector<Member> ModelReferee::commonest_kind(const pb::Job& job) const {
   std::map<std::uint64_t, std::vector<Member>> kinds;
   for (const Member& worker : services_.directory.workers()) {
     if (worker.live && is_fit(worker, job)) kinds[worker.processor].push_back(worker);
   }
   if (kinds.empty()) throw Failure(error(Code::unavailable, "no live worker can run the model"));
-  const std::vector<Member> alike =
-      std::ranges::max_element(kinds, {}, [](const auto& kind) { return kind.second.size(); })->second;
-  const std::vector<Index> parts = parts_unknown_to(alike[0].processor);
+  return std::ranges::max_element(kinds, {}, [](const auto& kind) { return kind.second.size(); })->second;
+}
+
+// Each part on another worker than the one that has claimed it, if there is one.
+void ModelReferee::evaluate_again(const pb::Job& job, const std::vector<Index>& parts,
+                                  const std::vector<Member>& alike) {
+  constexpr Index kMostAsked = 4;
   for_each_index(std::ssize(parts), std::ssize(alike), [&](Index k) {
+    std::vector<Member> others = alike;
+    if (alike.size() > 1)
+      std::erase_if(others,
+                    [&](const Member& each) { return each.name == first_claims_.at(parts[k]).worker; });
     std::vector<Member> asked;
     std::vector<Address> addresses;
     for (Index i = 0; i < kMostAsked; ++i) {
-      const std::size_t place = (i == 0 ? std::uint64_t(k) : services_.runtime.random()) % alike.size();
-      addresses.push_back(asked.emplace_back(alike[place]).address);
+      const std::size_t place = (i == 0 ? std::uint64_t(k) : services_.runtime.random()) % others.size();
+      addresses.push_back(asked.emplace_back(others[place]).address);
     }
     const auto evaluate = [&](Index i) {
       const pb::ModelTrial trial = ask_one(asked[i], job, parts[k])->message;

@@ -23,9 +23,15 @@ class ModelReferee {
   // Before each epoch: judges what ended the last. Waits in a fiber, and throws Failure.
   Ruling rule(const pb::Job& job);
   // The rows that were verified may come from several kinds of processor. This has one kind evaluate the
-  // others' too, so that x answers a matrix that some one processor gives. Waits in a fiber, and throws
-  // Failure.
+  // others' too, so that x answers a matrix that some one processor gives. That matrix must also be the
+  // precedent's. Waits in a fiber, and throws Failure.
   void confirm(const pb::Job& job);
+  // A precedent is a digest of all the entries that a solved job has seen, and the kind of processor that
+  // gave them. This is the one for the detail of the job's solved attempt. It is empty if none is known.
+  std::string precedent(const pb::Job& job) const;
+  void hold_to(const pb::Job& solved);
+  // Holds a load case to the job whose matrix it names. Waits in a fiber, and throws Failure.
+  void look_for_precedent(const pb::Job& job);
   // The checksums that it keeps. They are saved with the results of passes, and whoever takes those up must
   // hear them first, which throws Failure as a worker's report would.
   Buffer testify() const;
@@ -50,12 +56,19 @@ class ModelReferee {
   void hear_fault(const std::string& worker, const pb::ModelFault& fault);
   std::uint64_t processor_of(const std::string& worker) const;
   Result<With<pb::ModelTrial>> ask_one(const Member& worker, const pb::Job& job, Index part) const;
+  std::vector<Index> parts_unknown_to(std::uint64_t processor) const;
+  std::optional<std::uint64_t> processor_of_all_parts() const;
+  std::vector<Member> commonest_kind(const pb::Job& job) const;
+  void evaluate_again(const pb::Job& job, const std::vector<Index>& parts, const std::vector<Member>& alike);
+  std::optional<std::string> digest_of_entries(const pb::Job& job) const;
+  void compare_with_precedent(const pb::Job& job);
   bool is_fit(const Member& worker, const pb::Job& job) const;
   std::map<std::string, std::uint64_t> ask_all(const pb::Job& job, Index part);
   bool settle(const pb::Job& job, const Dispute& dispute);
 
   const Services& services_;
   std::map<Index, Claim> first_claims_;  // by part
+  std::string precedent_;
   std::optional<Dispute> dispute_;
   std::optional<std::string> trouble_;  // that ends this epoch
   std::optional<std::string> failure_;

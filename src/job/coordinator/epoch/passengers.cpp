@@ -24,6 +24,11 @@ Passengers::Passengers(const Services& services, const pb::Job& driver) : servic
     if (job.rhs_count() > room || job.dtype() != driver.dtype() || matrix_key(job) != matrix_key(driver) ||
         !scheduler::may_reuse(job, attempt))
       continue;
+    // A model's entries are held only to the precedent of the job that the driver names.
+    if (job.matrix().has_computed() &&
+        (job.matrix_of() != driver.matrix_of() ||
+         job.matrix().computed().checksum_key() != driver.matrix().computed().checksum_key()))
+      continue;
     room -= job.rhs_count();
     ticket->is_aboard = true;
     seats_.push_back({ticket, std::make_shared<MatrixTurns::Answer>()});
