@@ -7,6 +7,7 @@ Found by an independent check of the operator's tools.
 **Cause.** Lines that could not be written were discarded.
 
 **Fix.** They wait in memory, where reads and handovers find them. The write is repeated every five seconds, and the copy is then sent again.
+A check of that fix lost an entry to a rolling restart. So a keeper holds what its disk refuses too, and a worker that stops passes on what waits.
 
 **Test.** `AuditHandover.HasTheEntriesThatFullDisksHadNoRoomFor`.
 

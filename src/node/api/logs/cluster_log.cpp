@@ -177,7 +177,7 @@ ClusterLog::ClusterLog(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& 
   services_ = {
       rpc.serve<pb::KeepAudit, pb::AuditKept>([this](const pb::KeepAudit& copy, Buffer) {
         if (copy.ring().find('/') == std::string::npos)
-          copy.inherited() ? inherit(copy.ring(), copy.lines()) : append(copy.ring(), copy.lines());
+          copy.inherited() ? inherit(copy.ring(), copy.lines()) : keep_copy(copy.ring(), copy.lines());
         return With<pb::AuditKept>{};
       }),
       rpc.serve<pb::ReadAudit, pb::AuditLines>([this](const pb::ReadAudit& query, Buffer) {
@@ -216,6 +216,9 @@ void ClusterLog::wake() {
 
 void ClusterLog::settle() {
   flush();
+  for (const auto& [ring, lines] : unwritten_) {
+    if (!ring.ends_with(kDetails)) send_copy(ring, lines);
+  }
   woken_.wait_for(kTimeoutToSettle, [this] { return copies_under_way_ == 0; });
 }
 
@@ -235,16 +238,28 @@ void ClusterLog::flush() {
 }
 
 void ClusterLog::write(const std::string& ring, std::string lines) {
-  const std::string all = (unwritten_.contains(ring) ? unwritten_[ring] : "") + lines;
+  const std::string waiting = unwritten_.contains(ring) ? unwritten_[ring] : "", all = waiting + lines;
   if (const Status written = capture([&] { append(ring, all); })) {
-    unwritten_.erase(ring);
-    lines = all;  // the keeper may have had no room either
+    if (unwritten_[ring] == waiting) unwritten_.erase(ring);  // or a copy has joined them meanwhile
+    lines = all;                                              // the keeper may have had no room either
   } else if (!lines.empty()) {
     spdlog::warn("The log {} cannot be written: {}", ring, written.error().message);
-    unwritten_[ring] = all.substr(std::max<Bytes>(0, std::ssize(all) - kFileSize));
-    woken_.notify();
+    hold_back(ring, lines);
   }
   if (!lines.empty() && !ring.ends_with(kDetails)) send_copy(ring, lines);
+}
+
+// A failure still tells the sender to try another keeper.
+void ClusterLog::keep_copy(const std::string& ring, const std::string& lines) {
+  const Status written = capture([&] { append(ring, lines); });
+  if (!written) hold_back(ring, lines);
+  written.value();
+}
+
+void ClusterLog::hold_back(const std::string& ring, const std::string& lines) {
+  const std::string all = merged(unwritten_[ring] + lines);
+  unwritten_[ring] = all.substr(std::max<Bytes>(0, std::ssize(all) - kFileSize));
+  woken_.notify();
 }
 
 void ClusterLog::append(const std::string& ring, const std::string& lines) {

@@ -52,6 +52,8 @@ class ClusterLog {
  private:
   void flush();
   void write(const std::string& ring, std::string lines);
+  void keep_copy(const std::string& ring, const std::string& lines);
+  void hold_back(const std::string& ring, const std::string& lines);
   void append(const std::string& ring, const std::string& lines);
   void send_copy(const std::string& ring, const std::string& lines);
   std::string read_own(const pb::ReadAudit& query);

@@ -127,7 +127,10 @@ TEST_F(AuditHandover, HasTheEntriesThatFullDisksHadNoRoomFor) {
     std::ignore = capture([&] { send("DELETE", "/v1/users/nobody", "a2"); });
     sleep_for(Seconds(5));
     EXPECT_TRUE(is_logged());
+    cluster.at("a2", [&](Worker&) { return apis.at("a2")->settle_logs(), Status(); }).value();
+    cluster.world.node("a2").crash();
     fill(0);
+    cluster.world.node("a2").restart();
     sleep_for(Seconds(30));
     replace_disk("a2");
     sleep_for(Seconds(15));
