@@ -525,3 +525,7 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2461 [One holder's exit evicted another's matrix](2461-one-holders-exit-evicted-anothers-matrix.md)
 - 2462 [A test of small jobs was a toss of a coin](2462-a-test-of-small-jobs-was-a-toss-of-a-coin.md)
 - 2463 [A loop of p?gesv on unaligned submatrices stopped on full disks](2463-a-loop-of-p-gesv-on-unaligned-submatrices-stopped-on-full-disks.md)
+- 2570 [An upload that had outgrown its grant kept its room](2570-an-outgrown-upload-kept-its-room.md)
+- 2571 [A reset connection spoiled the count of an open upload](2571-a-reset-connection-spoiled-a-count.md)
+- 2572 [After a restart on full disks, pieces held the tolerance at 1](2572-a-restart-on-full-disks-owed-stripes.md)
+- 2573 [A superseded record of shares blocked may-stop](2573-a-superseded-share-record-blocked-may-stop.md)

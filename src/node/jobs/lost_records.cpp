@@ -13,6 +13,7 @@ namespace {
 
 constexpr Seconds kLookInterval{1}, kSweepInterval{30};
 constexpr Index kBucketsPerRound = 64, kWritesAtOnce = 16;
+constexpr Index kShortDisk = 8;  // has less than one part in so many free
 
 using Blocks = std::vector<store::Holding>;
 
@@ -24,6 +25,8 @@ Blocks with_index(Blocks blocks, Index index) {
 bool is_shared(const pb::Job& job) {
   return !job.shared_with().empty() || !job.suspended_readers().empty() || job.has_pin();
 }
+
+control::Revision revision_of(const StoredRecord& record) { return record.stamp.revision(); }
 
 // Its calls throw Failure.
 struct Keeper {
@@ -57,8 +60,7 @@ struct Keeper {
   // An earlier record may be left where the latest has gone.
   bool tells_the_shares(const Blocks& blocks, const pb::Job& job) const {
     if (blocks.empty()) return !is_shared(job);
-    const auto revision = [](const StoredRecord& record) { return record.stamp.revision(); };
-    const pb::Job latest = std::ranges::max(read_records(store, blocks), {}, revision).job;
+    const pb::Job latest = std::ranges::max(read_records(store, blocks), {}, revision_of).job;
     return std::ranges::equal(control::readers_on_record(latest, job),
                               control::readers_on_record(job, job)) &&
            latest.pin().changed_at_s() >= job.pin().changed_at_s();
@@ -69,6 +71,33 @@ struct Keeper {
       if (tells_the_shares(with_index(all, kSharesIndex), job)) return;
       probe("node.shares_written_again");
       records.secure_shares(job.id(), [](const pb::Job&) { return true; }).value();
+    });
+  }
+
+  // A worker that was down has missed their erasure. They count as weak until repair has spread them, which
+  // it cannot on full disks.
+  void erase_superseded_shares() const {
+    const auto is_short = [](const Member& worker) {
+      return worker.disk_free < worker.disk_total / kShortDisk;
+    };
+    if (std::ranges::none_of(members.workers(), is_short)) return;
+    const auto may_have_some = [](const pb::Job& job) {
+      return job.state() != pb::DELETED && record_on_file(job);
+    };
+    for_each_job(may_have_some, [&](const pb::Job& job, const Blocks& all) {
+      const Blocks blocks = with_index(all, kSharesIndex);
+      if (blocks.size() < 2 || std::ranges::all_of(blocks, &store::Holding::protected_fully)) return;
+      std::vector<StoredRecord> stored = read_records(store, blocks);
+      // An import needs those, and those of other generations.
+      std::erase_if(stored, [](const StoredRecord& record) { return record.stamp.superseded_in() != 0; });
+      if (stored.empty()) return;
+      const StoredRecord latest = std::ranges::max(stored, {}, revision_of);
+      if (!latest.block.protected_fully || !tells_the_shares({latest.block}, job)) return;
+      for (const StoredRecord& record : stored) {
+        if (record.stamp.generation() == latest.stamp.generation() &&
+            revision_of(record) < revision_of(latest))
+          store.erase(record.block.id);
+      }
     });
   }
 
@@ -127,7 +156,11 @@ void keep_lost_records(const control::Membership& members, control::JobTable& ta
         kLookInterval, [] { return 0; }, [&] { keeper.write_lost_shares(is_shared); });
   });
   sweeps.spawn([&] { keeper.repeat(kLookInterval, names, [&] { keeper.do_without_the_removed(); }); });
-  keeper.repeat(kSweepInterval, disks, [&] { keeper.write_lost(tombstone_on_file); });
+  keeper.repeat(kSweepInterval, disks, [&] {
+    const Status erased = capture([&] { keeper.erase_superseded_shares(); });
+    keeper.write_lost(tombstone_on_file);
+    erased.value();
+  });
 }
 
 }  // namespace farsolve::node

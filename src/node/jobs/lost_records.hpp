@@ -9,6 +9,8 @@ namespace farsolve::node {
 //   tombstones, after each change to the workers or their disks;
 //   shares, once in each generation, since data formats 1 and 2 kept those in etcd alone;
 //   every job's, after a removal. Until they are all protected, the removed workers `may_have_records`.
+//
+// On short disks it also erases the superseded records of shares that a worker has brought back.
 [[noreturn]] void keep_lost_records(const control::Membership& members, control::JobTable& table,
                                     store::Store& store, Records& records);
 

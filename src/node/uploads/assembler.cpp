@@ -150,7 +150,7 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
       const Seconds fair_share(double(directory_.workers().size()) / kCollectionsPerSecond);
       sleep_for(std::max(kLeastCollectionInterval, fair_share));
       collect();
-      parity_->after_growth().look(directory_, staged_, protect);
+      parity_->after_growth().look(directory_, table_.etcd(), staged_, protect);
     }
   });
 }

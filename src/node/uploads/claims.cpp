@@ -35,6 +35,7 @@ Seconds touch_leeway(const Settings& settings) { return 1.5 * touch_interval(set
 void grant(pb::Claim& claim) {
   claim.set_state(pb::Claim::GRANTED);
   claim.set_grants(claim.grants() + 1);
+  claim.clear_outgrown_at_s();
 }
 
 pb::Job Claims::obtain(const pb::Job& job) {

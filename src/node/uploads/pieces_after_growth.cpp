@@ -1,11 +1,29 @@
 #include "node/uploads/pieces_after_growth.hpp"
 
+#include "control/etcd/keys.hpp"
+#include "farsolve/control.pb.h"
 #include "node/uploads/part_gathering.hpp"
 #include "node/uploads/piece_parity.hpp"
 
 namespace farsolve::node {
+namespace {
 
-void PiecesAfterGrowth::look(const Directory& directory, StagedPieces& staged, const HandOver& hand_over) {
+// Whether the workers need stripes even without those that are joining. Then all pieces have had them, since
+// newcomers wait for that. Throws Failure.
+bool has_finished_growing(control::KeyValue& etcd) {
+  const std::vector<control::Entry> rows = etcd.commit({.reads = {{control::kWorkers.all()}}})->reads[0];
+  std::vector<Member> settled;
+  for (const control::Entry& row : rows) {
+    const auto record = control::decode<pb::WorkerRecord>(row);
+    if (!record.joining() && !record.removed()) settled.emplace_back().name = row.key;
+  }
+  return needs_stripes(store::ClusterMap(std::move(settled)));
+}
+
+}  // namespace
+
+void PiecesAfterGrowth::look(const Directory& directory, control::KeyValue& etcd, StagedPieces& staged,
+                             const HandOver& hand_over) {
   const store::ClusterMap cluster_map(directory.workers());
   if (cluster_map.workers().size() < 2) return;  // it has not heard of the others yet
   if (!needs_stripes(cluster_map)) return note_piece_without_stripe();
@@ -24,7 +42,12 @@ void PiecesAfterGrowth::look(const Directory& directory, StagedPieces& staged, c
         hand_over(upload, PieceRecord::split(records, upload.parts));
       }
     });
-    if (handed_over) owed_.erase(name);
+    if (handed_over) {
+      owed_.erase(name);
+    } else if (lack_ == Lack::unknown) {
+      const auto has_grown = capture([&] { return has_finished_growing(etcd); });
+      if (has_grown && has_grown.value() && lack_ == Lack::unknown) lack_ = Lack::none;
+    }
   }
 }
 

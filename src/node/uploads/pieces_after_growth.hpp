@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "control/etcd/key_value.hpp"
 #include "core/directory.hpp"
 #include "node/uploads/staged_pieces.hpp"
 
@@ -14,12 +15,18 @@ class PiecesAfterGrowth {
   using HandOver = std::function<void(const UploadKey&, const std::vector<PieceRecord>&)>;
 
   // For every few seconds. Waits in a fiber.
-  void look(const Directory& directory, StagedPieces& staged, const HandOver& hand_over);
-  void note_piece_without_stripe() { was_small_ = true; }
-  // Whether the upload's pieces here, if there are any, have yet to be handed over.
-  bool owes(const UploadKey& upload) const { return was_small_ || owed_.contains(upload.name()); }
+  void look(const Directory& directory, control::KeyValue& etcd, StagedPieces& staged,
+            const HandOver& hand_over);
+  void note_piece_without_stripe() { was_small_ = true, lack_ = Lack::seen; }
+  // Whether the upload's pieces here, if there are any, may never have had stripes.
+  bool owes(const UploadKey& upload) const {
+    return was_small_ || (lack_ != Lack::none && owed_.contains(upload.name()));
+  }
 
  private:
+  enum class Lack { unknown, seen, none };  // of stripes
+
+  Lack lack_ = Lack::unknown;
   bool was_small_ = true;  // since the last look, and for all that it knows before the first
   std::set<std::string> owed_;
 };

@@ -18,6 +18,17 @@ struct Census {
   std::set<Index> parts_underway;
 };
 
+// A connection that was reset says nothing of its worker. Whoever has been waited for is not asked again.
+template <class Ask, class IsAnswered>
+auto ask_despite_resets(const Ask& ask, const IsAnswered& is_answered) {
+  constexpr Index kMostTries = 3;
+  const Instant deadline = now() + Seconds(1);
+  for (Index tries = 1;; ++tries) {
+    auto reply = ask();
+    if (is_answered(reply) || tries == kMostTries || now() >= deadline) return reply;
+  }
+}
+
 // Clears `complete` if a live worker does not answer.
 Census take_census(Rpc& rpc, const ClusterMap& cluster_map, const std::string& upload, bool& complete) {
   const std::vector<Member> live = cluster_map.live();
@@ -28,7 +39,9 @@ Census take_census(Rpc& rpc, const ClusterMap& cluster_map, const std::string& u
   Census census;
   Index unheard = std::ssize(cluster_map.workers());
   for_each_index(std::ssize(live), std::max<Index>(1, std::ssize(live)), [&](Index i) {
-    const auto reply = rpc.call<pb::Stripes>(live[i].address, all, timeout);
+    const auto reply =
+        ask_despite_resets([&] { return rpc.call<pb::Stripes>(live[i].address, all, timeout); },
+                           [](const auto& one) { return one.ok(); });
     if (reply) {
       add_to(census.weak, live[i], reply->message);
       census.workers_that_owe += reply->message.owes_stripes();
@@ -97,7 +110,9 @@ void count_weak_stripes(Protection& protection, Rpc& rpc, const ClusterMap& clus
 void count_weak_parts(Protection& protection, Rpc& rpc, Peers& peers, const std::string& upload,
                       const std::string& bucket) {
   const auto weak_tolerances = [&] {
-    const Inventory found = take_inventory(peers, bucket, {});
+    const Inventory found = ask_despite_resets(
+        [&] { return take_inventory(peers, bucket, {}); },
+        [](const Inventory& one) { return one.answered.size() >= one.cluster_map->live().size(); });
     std::map<BlockId, Index> weak;
     for (const auto& [id, health] : found.block_health) {
       if (health.is_readable() && !health.is_protected(*found.cluster_map)) weak[id] = health.tolerance();

@@ -1,5 +1,6 @@
 // What a matrix's record says is what the disks hold.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control/etcd/keys.hpp"
 #include "node/uploads/pinning.hpp"
@@ -150,6 +151,20 @@ TEST_F(Matrices, ACacheOutlivesAMinorityFromItsAcknowledgementOnAndThenAnother) 
     for (const store::Holding& part : parts()) ASSERT_TRUE(part.protected_fully);
     wipe({"a2", "b2", "c2"});
     EXPECT_EQ(solve("case", {}, "job").state(), pb::SOLVED);
+  });
+}
+
+TEST_F(Matrices, TheAllClearIsExpectedToFailToWaitForTheParityOfACache) {
+  cluster.run([&] {
+    solve("job");
+    wipe({"b1", "c1", "d1"});
+    ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
+    const auto count = [](Worker& w) { return Result(w.required_data().protection()); };
+    Index weak = 0;
+    store::Protection figures;
+    ASSERT_TRUE(eventually([&] { return (figures = cluster.at("a1", count).value()).complete; }));
+    for (const store::Holding& part : parts()) weak += !part.protected_fully;
+    EXPECT_NONFATAL_FAILURE(EXPECT_GE(figures.under_protected, weak), "under_protected");
   });
 }
 

@@ -109,6 +109,12 @@ class LeavingWithFlushedColumns : public Leaving {
     ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
   }
 
+  void restart(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster.world.node(name).crash();
+    for (const std::string& name : names) cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+  }
+
   void expect_the_other_half_to_suffice() {
     put_half(kHalf);
     Submission unnamed = system.submission;
@@ -188,6 +194,28 @@ TEST_F(LeavingWithFlushedColumns, HoldsBackTheAllClearOfAClusterThatHasGrown) {
     ASSERT_TRUE(gets_the_all_clear());
     replace_disks({"b1", "c1", "d1"});
     expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, AndStillDoesWhenItsWorkersHaveRestarted) {
+  run([&] {
+    const std::vector<std::string> newcomers{"a2", "b2", "c2", "d2"};
+    for (const std::string& name : newcomers) retire({name});
+    sleep_for(Seconds(20));
+    put_half(0);
+    keep_stripes_from_being_made();
+    replace_disks(newcomers);
+    restart({"a1", "b1", "c1", "d1"});
+    EXPECT_FALSE(gets_the_all_clear());
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, GetsTheAllClearAfterARestartOnFullDisks) {
+  run([&] {
+    put_half(0);
+    fill_all_but("", 1);
+    restart({"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"});
+    EXPECT_TRUE(gets_the_all_clear());
   });
 }
 

@@ -209,6 +209,26 @@ TEST_P(LostKnowledge, TheFiguresOfProtectionCountTheRecordOfAnUnshare) {
   });
 }
 
+TEST_P(LostKnowledge, ASupersededRecordOfSharesDoesNotLowerTheFiguresOnFullDisks) {
+  cluster.run([&] {
+    solve("dam", 1), share("dam", "bob");
+    sleep_for(kUntilAllIsQuiet);
+    leave_the_few_behind();
+    share("dam", "bob", false);
+    sleep_for(kUntilAllIsQuiet);
+    for (world::Node& node : cluster.world.nodes())
+      node.drive().set_taken_by_others(node.drive().space().total);
+    each(few, &world::Node::restart);
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+    sleep_for(Seconds(100));
+    store::Protection figures;
+    const auto count = [](Worker& worker) { return Result(worker.required_data().protection()); };
+    ASSERT_TRUE(world::eventually([&] { return (figures = ask(count).value()).complete; }));
+    EXPECT_EQ(figures.under_protected, 0);
+    EXPECT_GE(figures.tolerance, figures.wanted_tolerance);
+  });
+}
+
 TEST_P(LostKnowledge, ACacheComesBackWithTheWorkersThatWereGivenUp) {
   cluster.run([&] {
     System system("dam", 640, 1);
