@@ -10,4 +10,4 @@
 
 **Cost.** A model that no worker has room for is tried on four before it fails.
 
-**Left.** The limit on CPU time is still one worker's word.
+**Left.** The limit on CPU time was one worker's word until [2620](2620-a-slow-worker-failed-a-sound-model.md).

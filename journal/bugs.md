@@ -522,6 +522,9 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2604 [One worker with less memory failed a sound model](2604-a-small-worker-failed-a-sound-model.md)
 - 2605 [Eleven passes where three are usual](2605-eleven-passes.md)
 - 2606 [A model that differs between processes was solved](2606-an-unsteady-model-was-solved.md)
+- 2620 [One slow worker failed a sound model](2620-a-slow-worker-failed-a-sound-model.md)
+- 2621 [A dead decoy was not replaced](2621-a-dead-decoy-was-not-replaced.md)
+- 2622 [The record of crashes could be torn](2622-the-record-of-crashes-could-be-torn.md)
 - 2461 [One holder's exit evicted another's matrix](2461-one-holders-exit-evicted-anothers-matrix.md)
 - 2462 [A test of small jobs was a toss of a coin](2462-a-test-of-small-jobs-was-a-toss-of-a-coin.md)
 - 2463 [A loop of p?gesv on unaligned submatrices stopped on full disks](2463-a-loop-of-p-gesv-on-unaligned-submatrices-stopped-on-full-disks.md)

@@ -13,6 +13,7 @@
 #include "core/vectorize.hpp"
 #include "sandbox/confined_process.hpp"
 #include "sandbox/memory_file.hpp"
+#include "sandbox/out_of_time.hpp"
 
 namespace farsolve::sandbox {
 namespace {
@@ -255,7 +256,7 @@ void ModelProcess::explain_ending() {
   if (ending.cause == Ending::stopped) fail(kMachinesFault, "was stopped");
   if (ending.cause == Ending::out_of_time) {
     fail(kProgramsFault,
-         fmt::format("hung, or is too slow: it used up its limit of {:g} s of CPU time {}",
+         fmt::format("{}: it used up its limit of {:g} s of CPU time {}", kOutOfTime,
                      process_->allowance().count(), description_.n ? "for one request" : "to open"));
   }
   // It cannot send this signal to itself.

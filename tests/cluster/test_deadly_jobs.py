@@ -11,7 +11,7 @@ from test_computed import commit
 
 from farsolve_lab import Cluster, holds, wait_until
 from farsolve_lab.cluster import Node
-from farsolve_lab.processes import children_of, peak_resident_bytes
+from farsolve_lab.processes import children_of
 
 
 def crash_together(workers: list[Node]) -> None:
@@ -22,11 +22,15 @@ def crash_together(workers: list[Node]) -> None:
     wait_until(lambda: all(one.own_restarts() > count for one, count in zip(workers, before)), "the restarts")
 
 
-def decoy_of(cluster: Cluster, worker: Node) -> int:
-    (decoy,) = [pid for pid in children_of(cluster.info()["keeper_pid"])
-                if Path(f"/proc/{pid}/cmdline").read_text().startswith("oom-decoy")
-                and os.getpgid(pid) == worker.pid]
-    return decoy
+def decoys_of(cluster: Cluster, worker: Node) -> set[int]:
+    return {decoy for maker in children_of(cluster.info()["keeper_pid"])
+            if Path(f"/proc/{maker}/cmdline").read_text().startswith("oom-decoy")
+            and os.getpgid(maker) == worker.pid for decoy in children_of(maker)}
+
+
+def anonymous_mb(pid: int | None) -> float:
+    _, resident, of_files = map(int, Path(f"/proc/{pid}/statm").read_text().split()[:3])
+    return (resident - of_files) * os.sysconf("SC_PAGE_SIZE") / 2**20
 
 
 def test_a_job_that_crashes_its_coordinators_stops_none(new_cluster: NewCluster, example: Example) -> None:
@@ -86,11 +90,18 @@ def test_a_full_worker_starts_again_when_the_kernel_takes_its_decoy(new_cluster:
     if reason := cluster.info()["not_emulated"].get("the kernel's limit on each worker's memory"):
         pytest.skip(reason)
     workers = cluster.nodes("worker")
+    first = {decoy for worker in workers for decoy in decoys_of(cluster, worker)}
+    assert len(first) == len(workers)
+    for decoy in first:  # an idle worker only gets another
+        os.kill(decoy, signal.SIGKILL)
+    wait_until(lambda: all(decoys_of(cluster, worker) - first for worker in workers), "new decoys", 120)
+    assert not any(worker.own_restarts() for worker in workers)
     holds.hold("greedy", 0)
     assert commit(cluster, "greedy", "14500 real", method="dense", precision="fp64").status == 200
     cluster.watch("greedy", lambda job: job.get("phase") == "factoring", timeout_s=300)
-    victim = max(workers, key=lambda worker: peak_resident_bytes(worker.pid))
-    decoy = decoy_of(cluster, victim)
+    wait_until(lambda: any(anonymous_mb(worker.pid) > 700 / 2 for worker in workers), "a full worker", 300)
+    victim = max(workers, key=lambda worker: anonymous_mb(worker.pid))
+    (decoy,) = decoys_of(cluster, victim)
     assert Path(f"/proc/{decoy}/oom_score_adj").read_text() == "1000\n"
     os.kill(decoy, signal.SIGKILL)
     wait_until(victim.own_restarts, "the restart")

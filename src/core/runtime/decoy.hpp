@@ -7,7 +7,7 @@
 namespace farsolve {
 
 // Call it once, while the process is still small. The decoy is not its child, and ends when it ends or starts
-// afresh. `on_death` runs on a thread of its own, and has milliseconds.
+// afresh. `on_death` runs on a thread of its own, and has milliseconds. Another decoy soon follows.
 void keep_decoy(std::function<void()> on_death);
 
 }  // namespace farsolve

@@ -30,7 +30,10 @@ std::list<Crash> under_way;
 std::string program;
 std::vector<std::string> words;
 std::vector<char*> arguments, environment;
-std::array<char, 1 << 13> record_of_crashes;
+// They take turns, since another thread may be passing the current one to execve().
+using Record = std::array<char, 1 << 13>;
+std::array<Record, 8> records;
+std::size_t current_record = 0;
 std::atomic<bool> has_work = false;
 std::array<struct sigaction, NSIG> earlier_actions;
 std::array<char, 1 << 16> spare_stack;  // a fiber may have overrun its own
@@ -38,14 +41,16 @@ std::array<char, 1 << 16> spare_stack;  // a fiber may have overrun its own
 void update_record() {
   std::map<std::uint64_t, std::int64_t> epochs;
   for (const Crash& each : under_way) epochs[each.work] = std::max(epochs[each.work], each.epoch);
+  Record& record = records[current_record = (current_record + 1) % records.size()];
   std::string text(kVariable);
   const auto add = [&](const Crash& crash) {
     const std::string entry = fmt::format("{} {} {:d} ", crash.work, crash.epoch, crash.was_alone);
-    if (text.size() + entry.size() < record_of_crashes.size()) text += entry;
+    if (text.size() + entry.size() < record.size()) text += entry;
   };
   for (const auto& [work, epoch] : epochs) add({work, epoch, epochs.size() == 1});
   std::ranges::for_each(earlier_crashes, add);
-  std::copy_n(text.c_str(), text.size() + 1, record_of_crashes.begin());
+  std::copy_n(text.c_str(), text.size() + 1, record.begin());
+  std::atomic_ref(environment[environment.size() - 2]).store(record.data());
   has_work = !under_way.empty();
 }
 
@@ -98,7 +103,7 @@ void allow_restarts() {
     std::istringstream text(*entry + kVariable.size());
     for (Crash crash; text >> crash.work >> crash.epoch >> crash.was_alone;) earlier_crashes.push_back(crash);
   }
-  environment.insert(environment.end(), {record_of_crashes.data(), nullptr});
+  environment.insert(environment.end(), {records[current_record].data(), nullptr});
 
   struct sigaction action {};
   action.sa_sigaction = on_crash;

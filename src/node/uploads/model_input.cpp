@@ -10,6 +10,7 @@
 #include "matrix/models/cramped.hpp"
 #include "matrix/models/in_turn.hpp"
 #include "matrix/models/models.hpp"
+#include "sandbox/out_of_time.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -52,14 +53,16 @@ std::vector<Address> some_of(const std::vector<Member>& workers, Index first, In
 }
 
 // A machine's fault is a reason to ask another. So is a lack of memory, unless all that are asked lack it:
-// `may_have_memory` counts those down.
+// `may_have_memory` counts those down. So is the first end of the CPU time, whose machine may be slow.
 With<pb::ModelTrial> unless_machines_fault(const Result<With<pb::ModelTrial>>& outcome,
-                                           Index& may_have_memory) {
+                                           Index& may_have_memory, bool& may_be_slow) {
   With<pb::ModelTrial> reply = outcome.value();
   if (reply.message.fault().blame() == pb::ModelFault::MEMORY && --may_have_memory == 0)
     reply.message.mutable_fault()->set_blame(pb::ModelFault::PROGRAM);
   const pb::ModelFault& fault = reply.message.fault();
-  if (fault.blame() != pb::ModelFault::MACHINE && fault.blame() != pb::ModelFault::MEMORY) return reply;
+  const bool is_excused = sandbox::is_out_of_time(fault.reason()) && std::exchange(may_be_slow, false);
+  if (!is_excused && fault.blame() != pb::ModelFault::MACHINE && fault.blame() != pb::ModelFault::MEMORY)
+    return reply;
   throw Failure({Code::unavailable, fault.reason()});
 }
 
@@ -117,7 +120,9 @@ ModelInput::ModelInput(Rpc& rpc, const Directory& directory, const Settings& set
     for (std::size_t i = 0; i < kinds.size(); ++i) {
       if (agree(i, trial.value())) alike.insert(alike.end(), kinds[i].second.begin(), kinds[i].second.end());
     }
-    const bool is_guilty = trial->has_fault() && trial->fault().blame() == pb::ModelFault::PROGRAM;
+    // A kind that is too slow is unfit, like one that lacks an instruction.
+    const bool is_guilty = trial->has_fault() && trial->fault().blame() == pb::ModelFault::PROGRAM &&
+                           !sandbox::is_out_of_time(trial->fault().reason());
     if (is_guilty || alike.size() >= fit_.size()) trial_ = trial.value(), fit_ = alike;
     if (is_guilty) return;
   }
@@ -159,8 +164,10 @@ Result<pb::ModelTrial> ModelInput::try_on(std::vector<Member> workers) const {
   *request.mutable_model() = model_;
   request.set_times_rhs(needs_rhs_);
   Index may_have_memory = witnesses_to_outgrowing(asked, directory_);
+  bool may_be_slow = asked.size() > 1;
   return matrix::first_in_turn(rpc_, asked, kPatienceWithTrial, [&](Index i) {
-    return unless_machines_fault(matrix::ask_for_trial(rpc_, asked[i], request, timeout_), may_have_memory)
+    return unless_machines_fault(matrix::ask_for_trial(rpc_, asked[i], request, timeout_), may_have_memory,
+                                 may_be_slow)
         .message;
   });
 }
@@ -190,11 +197,13 @@ Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
     request.set_rows(std::min(each, rows - share * each));
     const std::vector<Address> asked = some_of(workers, share, apart);
     Index failures = 0, may_have_memory = witnesses_to_outgrowing(asked, directory_);
+    bool may_be_slow = asked.size() > 1;
     // If all are late, they are only busy, and asking more would make that worse.
     const auto ask = [&](Index i) {
       changed.wait([&] { return failures >= i || 2 * done >= shares - 1; });
       const auto got = capture([&] {
-        return unless_machines_fault(rpc_.call<pb::ModelTrial>(asked[i], request, timeout_), may_have_memory);
+        return unless_machines_fault(rpc_.call<pb::ModelTrial>(asked[i], request, timeout_), may_have_memory,
+                                     may_be_slow);
       });
       failures += !got, changed.notify();
       return got.value();

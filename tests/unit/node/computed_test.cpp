@@ -5,6 +5,7 @@
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
+#include "sandbox/out_of_time.hpp"
 #include "tests/models/tabulated.hpp"
 #include "tests/unit/node/cluster.hpp"
 
@@ -96,6 +97,13 @@ class Computed : public testing::Test {
       for (double& entry : entries) entry *= 1.001;
     };
   }
+  // With every request, or those that have this row.
+  void run_out_of_time(const std::string& worker, std::optional<Index> row = {}) {
+    launchers[worker].meddle = [row](Indices rows, std::span<double>) {
+      if (!row || std::ranges::count(rows, *row) > 0)
+        throw ModelFailure(pb::ModelFault::PROGRAM, fmt::format("the model {}", sandbox::kOutOfTime));
+    };
+  }
   void fail_always(const std::string& worker, pb::ModelFault::Blame blame) {
     launchers[worker].meddle = [blame](Indices, std::span<double>) {
       throw ModelFailure(blame, "it went wrong");
@@ -175,6 +183,29 @@ TEST_P(OneWorkerOfEight, WithoutASandboxIsLeftOut) {
   cluster.launchers.erase(GetParam());
   cluster.settings.low_rank_from_n = 16;  // so that the coordinator samples rows
   cluster.run([&] { submit().value(), expect_solved(); });
+}
+
+TEST_P(OneWorkerOfEight, ThatIsTooSlowForTheCpuLimitIsLeftOut) {
+  run_out_of_time(GetParam());
+  cluster.run([&] { submit().value(), expect_solved(); });
+}
+
+TEST_F(Computed, AKindOfProcessorThatIsTooSlowForTheCpuLimitIsLeftOut) {
+  for (const char* name : {"d1", "d2"}) launchers[name].kind = 2, run_out_of_time(name);
+  cluster.run([&] {
+    EXPECT_THAT(submit()->matrix().computed().unfit_processors(), testing::ElementsAre(2));
+    expect_solved();
+  });
+}
+
+TEST_F(Computed, AModelThatHangsEverywhereFails) {
+  cluster.run([&] {
+    for (const auto& [id, row] : {std::pair("midway", kUnsampledRow), {"at-once", 0}}) {
+      for (const auto& [name, launcher] : launchers) run_out_of_time(name, row);
+      std::ignore = submit(id);
+      EXPECT_THAT(ending(id).reason(), HasSubstr(sandbox::kOutOfTime));
+    }
+  });
 }
 
 TEST_P(OneWorkerOfEight, WhoseRowHasChangedFailsNoLoadCase) {

@@ -6,6 +6,7 @@
 #include "matrix/models/cramped.hpp"
 #include "matrix/models/in_turn.hpp"
 #include "matrix/models/models.hpp"
+#include "sandbox/out_of_time.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -125,7 +126,14 @@ void ModelReferee::hear_fault(const std::string& worker, const pb::ModelFault& f
   const std::vector<Member> workers = services_.directory.workers();
   const auto member = std::ranges::find(workers, worker, &Member::name);
   if (fault.blame() == pb::ModelFault::PROGRAM) {
-    if (!failure_) failure_ = fault.reason();
+    const auto can_stand_in = [&](const Member& other) {
+      return other.name != worker && other.processor != 0;
+    };
+    if (sandbox::is_out_of_time(fault.reason()) && too_slow_.value_or(worker) == worker &&
+        std::ranges::any_of(workers, can_stand_in))
+      too_slow_ = worker;
+    else if (!failure_)
+      failure_ = fault.reason();
   } else if (fault.blame() == pb::ModelFault::PROCESSOR && member != workers.end()) {
     too_old_[member->processor] = fault.reason();
   } else if (fault.blame() == pb::ModelFault::MEMORY && member != workers.end() &&
@@ -142,7 +150,8 @@ void ModelReferee::hear_fault(const std::string& worker, const pb::ModelFault& f
 
 bool ModelReferee::is_fit(const Member& worker, const pb::Job& job) const {
   return matrix::may_run(worker, job.matrix().computed()) && !too_old_.contains(worker.processor) &&
-         !odd_.contains(worker.name) && matrix::memory_per_thread(worker) > too_little_memory_;
+         !odd_.contains(worker.name) && too_slow_ != worker.name &&
+         matrix::memory_per_thread(worker) > too_little_memory_;
 }
 
 ModelReferee::Ruling ModelReferee::rule(const pb::Job& job) {

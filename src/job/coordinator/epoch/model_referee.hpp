@@ -78,6 +78,7 @@ class ModelReferee {
   std::set<std::string> outgrown_;                // those of them that have lacked memory for it
   std::map<std::uint64_t, std::string> too_old_;  // processors, and the reasons
   Bytes too_little_memory_ = -1;                  // for each thread
+  std::optional<std::string> too_slow_;           // the first at the CPU limit; a second fails the job
   Signal changed_;
 };
 

@@ -161,6 +161,7 @@ class LostWork : public TightCluster {
       if (!staying_down.contains(node.name())) node.restart();
     }
     EXPECT_TRUE(gets_solved());
+    EXPECT_FALSE(job().recoveries().empty());
     return job().recoveries().empty() ? HUGE_VAL : job().recoveries(0).lost_work_s();
   }
 
