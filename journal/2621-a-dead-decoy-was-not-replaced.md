@@ -6,6 +6,8 @@
 
 **Fix.** A copy that is made at the start stays, and makes a new decoy five seconds after each death.
 
+**What failed.** At first that copy outlived its worker, as `test_lab_nodes.py` showed: a socket that closes sends no signal while somebody is reading it.
+
 **Test.** The decoy's test in `test_deadly_jobs.py` first kills the decoys of idle workers.
 
 **Cost.** One more small process for each worker.

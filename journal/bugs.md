@@ -525,6 +525,9 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2620 [One slow worker failed a sound model](2620-a-slow-worker-failed-a-sound-model.md)
 - 2621 [A dead decoy was not replaced](2621-a-dead-decoy-was-not-replaced.md)
 - 2622 [The record of crashes could be torn](2622-the-record-of-crashes-could-be-torn.md)
+- 2623 [Witnesses to a model's size were too few, or never enough](2623-who-can-say-that-a-model-is-too-large.md)
+- 2624 [Aborts from outside failed a sound job](2624-aborts-from-outside-failed-a-job.md)
+- 2625 [A worker that keeps restarting never scrubs](2625-a-restarting-worker-never-scrubs.md)
 - 2461 [One holder's exit evicted another's matrix](2461-one-holders-exit-evicted-anothers-matrix.md)
 - 2462 [A test of small jobs was a toss of a coin](2462-a-test-of-small-jobs-was-a-toss-of-a-coin.md)
 - 2463 [A loop of p?gesv on unaligned submatrices stopped on full disks](2463-a-loop-of-p-gesv-on-unaligned-submatrices-stopped-on-full-disks.md)

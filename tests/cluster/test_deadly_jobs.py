@@ -14,11 +14,11 @@ from farsolve_lab.cluster import Node
 from farsolve_lab.processes import children_of
 
 
-def crash_together(workers: list[Node]) -> None:
+def crash_together(workers: list[Node], crash: int) -> None:
     before = [worker.own_restarts() for worker in workers]
     for worker in workers:
         assert worker.pid
-        os.kill(worker.pid, signal.SIGSEGV)
+        os.kill(worker.pid, crash)
     wait_until(lambda: all(one.own_restarts() > count for one, count in zip(workers, before)), "the restarts")
 
 
@@ -57,17 +57,13 @@ def test_a_job_that_crashes_its_coordinators_stops_none(new_cluster: NewCluster,
     cluster.solve(example("random", 200))
 
 
-def test_a_job_that_crashes_its_workers_fails_and_stops_none(new_cluster: NewCluster,
-                                                             example: Example) -> None:
-    cluster = new_cluster(workers=4, rtt_ms=0, may_crash=True)
+def crash_each_epoch(cluster: Cluster, crash: int, epochs: int) -> None:
     workers = cluster.nodes("worker")
-    holds.hold("deadly", "loading")
-    cluster.submit(example("random", 1500), id="deadly", method="dense", panel_width=32)
 
     def has_failed() -> bool:
         return bool(cluster.ask("status", "deadly")["state"] == "failed")
 
-    for _ in range(8):
+    for _ in range(epochs):
         wait_until(lambda: holds.coordinator_at_hold("deadly") or has_failed(), "another epoch", 300)
         if has_failed():
             break
@@ -75,7 +71,26 @@ def test_a_job_that_crashes_its_workers_fails_and_stops_none(new_cluster: NewClu
         holds.hold("deadly", "loading")
         # One that was too slow to start has no part in this epoch, so the job cannot crash it.
         has_all = re.findall(r"Attempt 1, (\d+) workers", Path(coordinator.log).read_text())[-1] == "4"
-        crash_together([coordinator, *(other for other in workers if has_all and other != coordinator)])
+        others = [other for other in workers if has_all and other != coordinator]
+        crash_together([coordinator, *others], crash)
+
+
+def test_aborts_from_outside_fail_no_job(new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(workers=4, rtt_ms=0, may_crash=True), example("random", 1500)
+    holds.hold("deadly", "loading")
+    cluster.submit(system, id="deadly", method="dense", panel_width=32)
+    crash_each_epoch(cluster, signal.SIGABRT, 3)
+    holds.release("deadly")
+    cluster.finish("deadly", system)
+
+
+def test_a_job_that_crashes_its_workers_fails_and_stops_none(new_cluster: NewCluster,
+                                                             example: Example) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=0, may_crash=True)
+    workers = cluster.nodes("worker")
+    holds.hold("deadly", "loading")
+    cluster.submit(example("random", 1500), id="deadly", method="dense", panel_width=32)
+    crash_each_epoch(cluster, signal.SIGSEGV, 8)
     assert "have crashed or run out of memory" in cluster.ask("status", "deadly")["reason"]
     assert cluster.nodes("worker") == workers
     cluster.solve(example("random", 200))

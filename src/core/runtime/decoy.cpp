@@ -82,7 +82,8 @@ void look_large() {
     const pid_t decoy = ::fork();
     if (decoy < 0) ::_exit(0);
     if (decoy == 0) be_decoy(alive, self);
-    ::waitpid(decoy, nullptr, 0);
+    // While a decoy reads the line, its closing sends no signal, and the decoy exits.
+    if (int status = 0; ::waitpid(decoy, &status, 0) < 0 || WIFEXITED(status)) ::_exit(0);
   }
 }
 

@@ -29,7 +29,7 @@ std::list<Crash> under_way;
 // A handler may not allocate, so all that it needs is kept ready.
 std::string program;
 std::vector<std::string> words;
-std::vector<char*> arguments, environment;
+std::vector<char*> arguments, environment, first_environment;
 // They take turns, since another thread may be passing the current one to execve().
 using Record = std::array<char, 1 << 13>;
 std::array<Record, 8> records;
@@ -55,13 +55,13 @@ void update_record() {
 }
 
 // Returns only if the program cannot be run.
-void start_afresh(std::string_view notice) {
+void start_afresh(std::string_view notice, bool blames_work = true) {
   std::ignore = ::write(STDERR_FILENO, notice.data(), notice.size());
   ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   sigset_t none;
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
-  ::execve(program.c_str(), arguments.data(), environment.data());
+  ::execve(program.c_str(), arguments.data(), (blames_work ? environment : first_environment).data());
 }
 
 // An orphaned copy of the process dies in its place.
@@ -79,7 +79,9 @@ void leave_core_file() {
 void on_crash(int signal, siginfo_t* info, void*) {
   if (has_work && !(info->si_code <= 0 && info->si_pid == ::getppid())) {
     leave_core_file();
-    start_afresh("critical: this worker has crashed during a job. It starts again\n");
+    // That is how an operator or a monitor asks for a core file.
+    const bool was_asked = signal == SIGABRT && info->si_code <= 0 && info->si_pid != ::getpid();
+    start_afresh("critical: this worker has crashed during a job. It starts again\n", !was_asked);
   }
   ::sigaction(signal, &earlier_actions[signal], nullptr);
   if (info->si_code <= 0) std::raise(signal);  // an instruction that failed will fail again by itself
@@ -96,6 +98,7 @@ void allow_restarts() {
   arguments.push_back(nullptr);
 
   for (char** entry = environ; *entry; ++entry) {
+    first_environment.push_back(*entry);
     if (!std::string_view(*entry).starts_with(kVariable)) {
       environment.push_back(*entry);
       continue;
@@ -103,6 +106,7 @@ void allow_restarts() {
     std::istringstream text(*entry + kVariable.size());
     for (Crash crash; text >> crash.work >> crash.epoch >> crash.was_alone;) earlier_crashes.push_back(crash);
   }
+  first_environment.push_back(nullptr);
   environment.insert(environment.end(), {records[current_record].data(), nullptr});
 
   struct sigaction action {};

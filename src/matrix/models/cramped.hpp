@@ -7,16 +7,15 @@
 
 namespace farsolve::matrix {
 
-inline Bytes memory_per_thread(const Member& worker) {
-  return worker.memory / std::max<Index>(1, worker.threads);
+// For each thread, and then in all: either can limit a model's process.
+inline std::pair<Bytes, Bytes> memory_rank(const Member& worker) {
+  return {worker.memory / std::max<Index>(1, worker.threads), worker.memory};
 }
 
 // Whether half of the workers have more memory for each of a model's processes. That a model outgrows such a
 // worker says nothing against the model.
 inline bool is_cramped(const Member& worker, const std::vector<Member>& all) {
-  const auto has_more = [&](const Member& other) {
-    return memory_per_thread(other) > memory_per_thread(worker);
-  };
+  const auto has_more = [&](const Member& other) { return memory_rank(other) > memory_rank(worker); };
   return 2 * std::ranges::count_if(all, has_more) >= std::ssize(all);
 }
 

@@ -168,6 +168,30 @@ TEST_F(Computed, OneWorkerThatLacksMemoryFailsNoJob) {
   cluster.run([&] { submit().value(), expect_solved(); });
 }
 
+TEST_F(Computed, AMinorityWithALowerLimitOnMemoryFailsNoJob) {
+  for (const char* name : {"a1", "b2", "c1"}) fail_always(name, pb::ModelFault::MEMORY);
+  cluster.run([&] { submit().value(), expect_solved(); });
+}
+
+TEST_F(Computed, AModelThatOutgrowsAllWorkersFailsWhileAMinorityIsDown) {
+  for (const auto& [name, launcher] : launchers)
+    on_row(name, kUnsampledRow, [](double&) { throw ModelFailure(pb::ModelFault::MEMORY, "it grew"); });
+  cluster.run([&] {
+    submit().value();
+    for (const char* name : {"b2", "c2", "d2"}) cluster.world.node(name).crash();
+    EXPECT_EQ(ending().reason(), "it grew");
+  });
+}
+
+TEST_F(Computed, IsExpectedToFailToLeaveOutTwoSlowWorkersOfTheCommonKind) {
+  for (const char* name : {"c1", "d1"}) run_out_of_time(name);
+  cluster.run([&] {
+    submit().value();
+    const pb::Job job = ending();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.reason(), ""), sandbox::kOutOfTime);
+  });
+}
+
 class OneWorkerOfEight : public Computed, public testing::WithParamInterface<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Computed, OneWorkerOfEight,
                          testing::Values("a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"));

@@ -14,6 +14,8 @@ namespace {
 constexpr Seconds kRest{30};
 // For the others, once most have answered.
 constexpr Seconds kTimeForStragglers{5};
+// A minority may have a lower limit on memory. But each witness can cost an epoch.
+constexpr Index kMostToOutgrow = 4;
 
 }  // namespace
 
@@ -136,22 +138,24 @@ void ModelReferee::hear_fault(const std::string& worker, const pb::ModelFault& f
       failure_ = fault.reason();
   } else if (fault.blame() == pb::ModelFault::PROCESSOR && member != workers.end()) {
     too_old_[member->processor] = fault.reason();
-  } else if (fault.blame() == pb::ModelFault::MEMORY && member != workers.end() &&
-             matrix::is_cramped(*member, workers)) {
-    too_little_memory_ = std::max(too_little_memory_, matrix::memory_per_thread(*member));
+  } else if (fault.blame() == pb::ModelFault::MEMORY) {
+    lack_of_memory_ = fault.reason();
+    if (member != workers.end() && matrix::is_cramped(*member, workers))
+      too_little_memory_ = std::max(too_little_memory_, matrix::memory_rank(*member));
+    else
+      outgrown_.insert(worker);
+    const Index enough =
+        std::clamp<Index>(ceil_div(std::ssize(workers), 2), matrix::kWorkersToOutgrow, kMostToOutgrow);
+    if (!failure_ && std::ssize(outgrown_) >= enough) failure_ = fault.reason();
   } else {
     resting_[worker] = now() + kRest;
-    if (fault.blame() != pb::ModelFault::MEMORY) return;
-    outgrown_.insert(worker);
-    if (!failure_ && std::ssize(outgrown_) >= std::min(matrix::kWorkersToOutgrow, std::ssize(workers)))
-      failure_ = fault.reason();
   }
 }
 
 bool ModelReferee::is_fit(const Member& worker, const pb::Job& job) const {
   return matrix::may_run(worker, job.matrix().computed()) && !too_old_.contains(worker.processor) &&
-         !odd_.contains(worker.name) && too_slow_ != worker.name &&
-         matrix::memory_per_thread(worker) > too_little_memory_;
+         !odd_.contains(worker.name) && too_slow_ != worker.name && !outgrown_.contains(worker.name) &&
+         matrix::memory_rank(worker) > too_little_memory_;
 }
 
 ModelReferee::Ruling ModelReferee::rule(const pb::Job& job) {
@@ -161,6 +165,13 @@ ModelReferee::Ruling ModelReferee::rule(const pb::Job& job) {
   const auto may_run = [&](const Member& worker) { return is_fit(worker, job); };
   if (!failure_ && !too_old_.empty() && std::ranges::none_of(services_.directory.workers(), may_run))
     failure_ = too_old_.begin()->second;
+  if (!failure_ && lack_of_memory_) {
+    const std::vector<Member> workers = services_.directory.workers();
+    const auto can_run = [&](const Member& worker) { return worker.live && may_run(worker); };
+    if (2 * std::ranges::count(workers, true, &Member::live) > std::ssize(workers) &&
+        std::ranges::none_of(workers, can_run))
+      failure_ = lack_of_memory_;
+  }
   return {failure_, voids_attempt_};
 }
 

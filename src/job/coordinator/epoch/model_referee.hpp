@@ -75,10 +75,11 @@ class ModelReferee {
   bool voids_attempt_ = false;
   std::set<std::string> odd_;                     // workers whose bits are not the majority's
   std::map<std::string, Instant> resting_;        // whose machines keep killing the program, and until when
-  std::set<std::string> outgrown_;                // those of them that have lacked memory for it
+  std::set<std::string> outgrown_;                // workers that have lacked memory for it
   std::map<std::uint64_t, std::string> too_old_;  // processors, and the reasons
-  Bytes too_little_memory_ = -1;                  // for each thread
-  std::optional<std::string> too_slow_;           // the first at the CPU limit; a second fails the job
+  std::pair<Bytes, Bytes> too_little_memory_{-1, -1};  // see memory_rank()
+  std::optional<std::string> lack_of_memory_;          // the latest reason
+  std::optional<std::string> too_slow_;                // the first at the CPU limit; a second fails the job
   Signal changed_;
 };
 

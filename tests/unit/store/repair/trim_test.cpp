@@ -1,5 +1,7 @@
 // The room that a fault took comes back after it.
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/store/cluster.hpp"
 
 namespace farsolve::store {
@@ -111,6 +113,21 @@ TEST(Scrubbing, ComesToTheLastPieceThoughItsWorkerKeepsRestarting) {
     node.drive().flip_bit("store/" + node.drive().list("store")->back().name, 8 * 50'000);
     const Probe found("store.damaged_piece_forgotten");
     for (int start = 0; start < 4; ++start) node.restart(), sleep_for(Seconds(345));
+    EXPECT_EQ(found.count(), 1);
+  });
+}
+
+// A known issue: each start begins with the rest between two passes.
+TEST(Scrubbing, IsExpectedToFailToBeginOnAWorkerThatNeverRunsForFiveMinutes) {
+  for_seeds(1, {1, 1}, Cluster::Upkeep::on, [](Cluster& cluster) {
+    cluster.fill("only", 1, 100'000);
+    sleep_for(Seconds(5));
+    world::Node& node = cluster.world.node("w0000");
+    node.drive().flip_bit("store/" + node.drive().list("store")->back().name, 8 * 50'000);
+    const Probe found("store.damaged_piece_forgotten");
+    for (int start = 0; start < 4; ++start) node.restart(), sleep_for(Seconds(240));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found.count(), 1), "found");
+    sleep_for(Seconds(120));
     EXPECT_EQ(found.count(), 1);
   });
 }
