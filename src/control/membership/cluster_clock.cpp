@@ -112,11 +112,15 @@ void ClusterClock::consult(const std::vector<Member>& workers) {
 
 // The cluster serves meanwhile, and begins pins. Of two middle clocks, the later cannot shorten one.
 void ClusterClock::guess_by(const std::vector<double>& sorted_leads_s) {
-  if (is_confirmed_) return;
+  const double middle_s = sorted_leads_s[sorted_leads_s.size() / 2];
+  const Index alike = std::ranges::count_if(
+      sorted_leads_s, [&](double each_s) { return std::abs(each_s - middle_s) <= kToleranceS; });
+  // Clocks that all differ say less than the time that was inherited.
+  if (is_confirmed_ || (last_confirmed_s_ > 0 && 2 * alike < std::ssize(sorted_leads_s))) return;
   has_guessed_by_others_ = true;
   keep_steady();
   const double time_s = runtime_.cluster_time_s();
-  const double step_s = sorted_leads_s[sorted_leads_s.size() / 2] - lead_of(time_s);
+  const double step_s = middle_s - lead_of(time_s);
   if (std::abs(step_s) > kToleranceS) set_time(std::max(time_s + step_s, last_confirmed_s_));
 }
 
