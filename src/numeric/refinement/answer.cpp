@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 
 #include "core/probe.hpp"
-#include "numeric/last_digits.hpp"
 #include "numeric/refinement/condition.hpp"
 #include "numeric/refinement/forward_error.hpp"
 #include "numeric/refinement/noise_lines.hpp"
@@ -120,7 +119,7 @@ class Search {
                                   system_.rhs_of(k)));
       }
       if (largest > 0) rhs_.push_back(k);
-      has_short_loads_ = has_short_loads_ || looks_rounded(as_reals(std::span(b_.column(k), b_.rows)));
+      has_short_loads_ = has_short_loads_ || may_be_rounded_loads(as_reals(std::span(b_.column(k), b_.rows)));
     }
   }
 
@@ -158,7 +157,9 @@ class Search {
     if (solved()) judge_forward_errors(candidates);
     if (solved() && first) judge_last_digits();
     if (solved() && system_.entry_errors.scrutiny != Scrutiny::none) judge_faint_lines(first);
-    if (solved() && has_short_loads_) judge_digits_of_loads(candidates);
+    if (solved() && has_short_loads_)
+      judge_digits(judge_rounded_loads<E>(tools_, inverse_, candidates), candidates, false);
+    if (solved()) judge_digits(judge_widened_matrix<E>(tools_, inverse_, candidates), candidates, true);
     if (solved() && !system_.scaling.size_exponents.empty()) restate_forward_errors(candidates);
     if (solved()) deliver(columns, candidates);
     for (const Candidate<E>& candidate : candidates) {
@@ -287,8 +288,8 @@ class Search {
     judge(rows_of_noise(system_, b_), "row", "Look for missing supports or equations.");
   }
 
-  void judge_digits_of_loads(std::span<const Candidate<E>> candidates) {
-    const std::vector<RoundedLoad> found = judge_rounded_loads(tools_, inverse_, candidates);
+  void judge_digits(const std::vector<RoundedLoad>& found, std::span<const Candidate<E>> candidates,
+                    bool of_matrix) {
     for (std::size_t k = 0; solved() && k < found.size(); ++k) {
       const auto& [rounding, change, is_measured, moving] = found[k];
       if (!is_measured) return refuse_as_unmeasured(candidates[k].rhs);
@@ -297,12 +298,13 @@ class Search {
       rounding_of_loads_ = std::max(rounding_of_loads_, rounding);
       if (change < kUndetermined) continue;
       const std::string finding = fmt::format(
-          "x is not determined: right-hand side {} seems to have been rounded, by {:.0e} of its size, and "
-          "that "
-          "can change x by {}.",
-          candidates[k].rhs, rounding, in_words(change));
-      refuse(Verdict::undetermined, fmt::format("{} Send the loads with all their digits. {}",
-                                                followed_by(finding, moving), kAdviceIfExact));
+          "x is not determined: {} seems to have been rounded, by {:.0e} of its size, and that can change x "
+          "by {}.",
+          of_matrix ? "the matrix" : fmt::format("right-hand side {}", candidates[k].rhs), rounding,
+          in_words(change));
+      refuse(Verdict::undetermined,
+             fmt::format("{} Send the {} with all their digits. {}", followed_by(finding, moving),
+                         of_matrix ? "entries" : "loads", kAdviceIfExact));
     }
   }
 

@@ -1,9 +1,11 @@
 #include "numeric/refinement/rounded_loads.hpp"
 
+#include <charconv>
 #include <set>
 
 #include "core/digits.hpp"
 #include "core/probe.hpp"
+#include "numeric/common_factor.hpp"
 #include "numeric/last_digits.hpp"
 #include "numeric/refinement/null_vector.hpp"
 
@@ -14,6 +16,9 @@ constexpr std::size_t kSampled = 256;
 constexpr double kDeviations = 3;
 constexpr int kMostRoundDigits = 6;
 constexpr double kRound = 1e-4;  // of a unit in the last of them
+constexpr double kSingleRounding = 0x1p-24, kSingleDeviation = 0.43 * kSingleRounding;  // of each number
+constexpr Index kSampledColumns = 16;
+constexpr std::size_t kEnoughSingles = 8;
 constexpr Goal kRoughly{&Errors::relative_residual, 1e-3, 1e-2};
 
 // Some stretches, since a ramp shows only in neighbours.
@@ -37,36 +42,109 @@ bool went_through_float32(std::span<const double> sample) {
          4 * std::ranges::count_if(sample, fills_one) > std::ssize(sample);
 }
 
-Formats formats_of_computed(std::span<const double> loads) {
-  std::vector<double> sample = sample_of(loads);
-  Digits digits;
-  digits.add(sample);
-  if (digits.rounding_of_loads() == 0 && !went_through_float32(sample)) sample.clear();
+// A matrix may repeat a few numbers, and exact ones such as 10¹⁰ fill a float32 too.
+bool are_computed_singles(std::span<const double> sample) {
+  std::set<double> long_ones;
+  for (const double number : sample) {
+    char text[32];
+    double typed = 0;
+    std::from_chars(text, std::to_chars(text, std::end(text), number, std::chars_format::scientific, 5).ptr,
+                    typed);
+    if (typed != number) long_ones.insert(std::scalbn(std::abs(number), -std::ilogb(number)));
+  }
+  return long_ones.size() >= kEnoughSingles && went_through_float32(sample);
+}
+
+std::vector<double> magnitudes_of(std::vector<double> sample) {
   for (double& number : sample) number = std::abs(number);
   std::ranges::sort(sample);
-  return Formats({sample.begin(), std::ranges::unique(sample).begin()});
+  return {sample.begin(), std::ranges::unique(sample).begin()};
+}
+
+bool are_computed_decimals(std::span<const double> sample) {
+  Digits digits;
+  digits.add(sample);
+  return digits.rounding_of_loads() > 0;
+}
+
+// On an even grid, its exact values are multiples of one number too.
+bool follow_a_polynomial(std::span<const double> sample) {
+  constexpr std::array kFifthDifference{1., -5., 10., -10., 5., -1.};
+  Index all = 0, vanishing = 0;
+  for (; sample.size() >= kFifthDifference.size(); sample = sample.subspan(1), ++all) {
+    double sum = 0, terms = 0;
+    for (std::size_t k = 0; k < kFifthDifference.size(); ++k)
+      sum += kFifthDifference[k] * sample[k], terms += std::abs(kFifthDifference[k] * sample[k]);
+    vanishing += std::abs(sum) <= 1e-14 * terms;
+  }
+  return 3 * vanishing > all;
+}
+
+// Computed loads were rounded to these formats, and then multiplied by the factor.
+struct Origin {
+  Formats formats{std::span<const double>()};
+  double factor = 1;
+};
+
+Origin origin_of(std::span<const double> loads) {
+  const std::vector<double> sample = sample_of(loads), magnitudes = magnitudes_of(sample);
+  if (looks_rounded(loads) && (are_computed_decimals(sample) || went_through_float32(sample)))
+    return {Formats(magnitudes)};
+  const double unit = common_factor(magnitudes);
+  if (std::ranges::all_of(sample, [](double x) { return x == std::floor(x); }) ||
+      (unit > 0 && is_power_of(2, unit) && unit < 0.75) || follow_a_polynomial(sample))
+    return {};
+  // The powers keep them from being whole. A power of ten leaves only noise, which any other removes.
+  for (const auto& [factor, were_rounded] : {std::pair(unit * 0x1p40, &went_through_float32),
+                                             {unit * 1e12, &are_computed_decimals},
+                                             {1e12, &are_computed_decimals}}) {
+    if (!std::isnormal(factor)) continue;
+    const std::vector<double> earlier = sample_of(without_factor(sample, factor));
+    if (were_rounded(earlier)) return {Formats(magnitudes_of(earlier)), factor};
+  }
+  return {};
 }
 
 template <Entry E>
 class Inspection {
  public:
   Inspection(const Tools<E>& tools, const InverseNorms& inverse, std::span<const Candidate<E>> candidates)
-      : tools_(tools), found_(candidates.size()) {
+      : tools_(tools), inverse_(inverse), candidates_(candidates), found_(candidates.size()) {}
+
+  std::vector<RoundedLoad> of_loads() {
     system_.compute([&] {
-      for (std::size_t k = 0; k < candidates.size(); ++k) {
-        Suspect suspect{&found_[k], deviations_of(*candidates[k].trial, found_[k].rounding)};
+      for (std::size_t k = 0; k < candidates_.size(); ++k) {
+        Suspect suspect = suspect_for(k);
+        suspect.deviations = deviations_of(*suspect.trial, found_[k].rounding);
         if (found_[k].rounding <= system_.entry_errors.of_rhs) continue;
-        for (const Candidate<E>& part : candidates) {
-          if (part.rhs == candidates[k].rhs) suspect.parts.push_back(part.trial);
-        }
-        const Wide bound = 2 * suspect.deviations.unit *
-                           std::max(inverse.scaled / size_of(suspect, nullptr),
-                                    inverse.weighted / size_of(suspect, &system_.scaling));
-        if (!(bound <= warning_level({.of_rhs = found_[k].rounding})))
+        if (!(most_change(suspect, 2 * suspect.deviations.unit) <=
+              warning_level({.of_rhs = found_[k].rounding})))
           suspects_.push_back(std::move(suspect));
       }
     });
+    return run();
   }
+
+  std::vector<RoundedLoad> of_matrix() {
+    system_.compute([&] {
+      for (std::size_t k = 0; k < candidates_.size(); ++k) {
+        const Wide terms = candidates_[k].errors.largest_terms * candidates_[k].trial->unit;
+        if (most_change(suspect_for(k), kDeviations * kSingleDeviation * terms) >= kUndetermined)
+          suspects_.push_back(suspect_for(k));
+      }
+    });
+    if (suspects_.empty() || !matrix_went_through_float32()) return {};
+    find_deviations_of_products();
+    return run();
+  }
+
+ private:
+  struct Suspect {
+    RoundedLoad* found;
+    const Trial<E>* trial;
+    Trial<E> deviations = {};
+    std::vector<const Trial<E>*> parts = {};  // of its x
+  };
 
   std::vector<RoundedLoad> run() {
     if (suspects_.empty()) return found_;
@@ -75,12 +153,69 @@ class Inspection {
     return found_;
   }
 
- private:
-  struct Suspect {
-    RoundedLoad* found;
-    Trial<E> deviations;
-    std::vector<const Trial<E>*> parts = {};  // of its x
-  };
+  Suspect suspect_for(std::size_t k) {
+    Suspect suspect{&found_[k], candidates_[k].trial};
+    for (const Candidate<E>& part : candidates_) {
+      if (part.rhs == candidates_[k].rhs) suspect.parts.push_back(part.trial);
+    }
+    return suspect;
+  }
+
+  Wide most_change(const Suspect& suspect, Wide load) const {
+    return load * std::max(inverse_.scaled / size_of(suspect, nullptr),
+                           inverse_.weighted / size_of(suspect, &system_.scaling));
+  }
+
+  // A product with a unit vector is exact, and so are the scales.
+  bool matrix_went_through_float32() const {
+    const auto units = Matrix<E>::zeros(n_, std::min(n_, kSampledColumns));
+    for (Index k = 0; k < units.cols; ++k) units(k * n_ / units.cols, k) = 1;
+    const Matrix<E> columns = system_.multiply(units, Summation::working).signed_sum;
+    bool are_singles = false;
+    system_.compute([&] {
+      std::vector<double> sample;
+      Vector<E> column(n_);
+      for (Index k = 0; k < units.cols; ++k) {
+        for (Index i = 0; i < n_; ++i)
+          column[i] = E(widened(columns(i, k)) * wide_power_of_two(-system_.scaling.row_exponents[i]));
+        std::ranges::copy(sample_of(as_reals(std::span(column))), std::back_inserter(sample));
+      }
+      are_singles = are_computed_singles(sample);
+    });
+    return are_singles;
+  }
+
+  // A row's error goes with the root of the sum of its terms' squares. Their sum with random signs is about
+  // that, and the sum of their moduli is at most √n times as much.
+  void find_deviations_of_products() {
+    const Matrix<E> x(n_, std::ssize(suspects_));
+    const std::vector<int>& exponents = system_.scaling.col_exponents;
+    const int excess = std::max(0, std::ranges::max(exponents) - 900);  // that might overflow
+    system_.compute([&] {
+      const Vector<E> shares = random_vector<E>(n_, system_.seed + 1);
+      for (Index k = 0; k < x.cols; ++k) {
+        for (Index j = 0; j < n_; ++j)
+          x(j, k) = E(widened(suspects_[k].trial->y[j] * sign(shares[j])) *
+                      wide_power_of_two(exponents[j] - excess));
+      }
+    });
+    const Products<E> products = system_.multiply(x, Summation::working);
+    system_.compute([&] {
+      for (Index k = 0; k < x.cols; ++k) {
+        Vector<E> roots(n_);
+        for (Index i = 0; i < n_; ++i)
+          roots[i] =
+              std::max(modulus(products.signed_sum(i, k)), products.absolute_sum(i, k) / std::sqrt(n_));
+        const double largest = max_abs<E>({roots.data(), n_, 1, n_});
+        for (E& root : roots) root /= largest;
+        suspects_[k].found->rounding = kSingleRounding;
+        suspects_[k].deviations = {.c = std::move(roots),
+                                   .unit = suspects_[k].trial->unit * wide_power_of_two(excess) * largest *
+                                           kDeviations * kSingleDeviation,
+                                   .y = Vector<E>(n_)};
+      }
+    });
+  }
 
   // So many standard deviations of each load's rounding error.
   Trial<E> deviations_of(const Trial<E>& trial, double& rounding) const {
@@ -88,12 +223,13 @@ class Inspection {
     for (Index i = 0; i < n_; ++i)
       b[i] = E(widened(trial.c[i]) * (trial.unit * wide_power_of_two(-system_.scaling.row_exponents[i])));
     const std::span<double> numbers = as_reals(std::span(b));
-    if (!looks_rounded(numbers)) return {};
-    const Formats formats = formats_of_computed(numbers);
+    if (!may_be_rounded_loads(numbers)) return {};
+    const auto [formats, factor] = origin_of(numbers);
     if (formats.empty()) return {};
     double largest = 0, coarsest = 0;
     for (double& number : numbers) {
-      const double unit = std::isnormal(number) ? formats.last_digit_of(std::abs(number)).unit : 0;
+      const double earlier = without_factor(std::abs(number), factor);
+      const double unit = std::isnormal(earlier) ? formats.last_digit_of(earlier).unit * factor : 0;
       largest = std::max(largest, std::abs(number)), coarsest = std::max(coarsest, unit);
       number = unit * (kDeviations / std::sqrt(12.));
     }
@@ -182,21 +318,37 @@ class Inspection {
   const Tools<E>& tools_;
   const RemoteSystem<E>& system_ = tools_.system;
   const Index n_ = system_.n();
+  const InverseNorms inverse_;
+  const std::span<const Candidate<E>> candidates_;
   std::vector<RoundedLoad> found_;
   std::vector<Suspect> suspects_;
 };
 
 }  // namespace
 
+bool may_be_rounded_loads(std::span<const double> loads) {
+  return looks_rounded(loads) || common_factor(magnitudes_of(sample_of(loads))) > 0;
+}
+
 template <Entry E>
 std::vector<RoundedLoad> judge_rounded_loads(const Tools<E>& tools, const InverseNorms& inverse,
                                              std::span<const Candidate<E>> candidates) {
   if (tools.system.entry_errors.rhs_is_vouched_for) return {};
-  return Inspection<E>(tools, inverse, candidates).run();
+  return Inspection<E>(tools, inverse, candidates).of_loads();
 }
 
-#define INSTANTIATE(E)                                                                        \
-  template std::vector<RoundedLoad> judge_rounded_loads(const Tools<E>&, const InverseNorms&, \
+template <Entry E>
+std::vector<RoundedLoad> judge_widened_matrix(const Tools<E>& tools, const InverseNorms& inverse,
+                                              std::span<const Candidate<E>> candidates) {
+  const EntryErrors& errors = tools.system.entry_errors;
+  if (errors.scrutiny != Scrutiny::short_numbers || errors.of_matrix >= kSingleRounding) return {};
+  return Inspection<E>(tools, inverse, candidates).of_matrix();
+}
+
+#define INSTANTIATE(E)                                                                         \
+  template std::vector<RoundedLoad> judge_widened_matrix(const Tools<E>&, const InverseNorms&, \
+                                                         std::span<const Candidate<E>>);       \
+  template std::vector<RoundedLoad> judge_rounded_loads(const Tools<E>&, const InverseNorms&,  \
                                                         std::span<const Candidate<E>>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -3,6 +3,7 @@
 
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/unit/numeric/refinement/exact.hpp"
 #include "tests/unit/numeric/refinement/short_numbers.hpp"
@@ -162,6 +163,23 @@ TEST(StatedScales, LeaveTheErrorEstimateOneOfXAsItStands) {
   ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
   EXPECT_LE(ExactSolution(problem).error_of(answer.x), answer.forward_error_estimate);
   EXPECT_EQ(answer.warning, "");
+}
+
+// Tractions of 1 are lost in float32's loads, which are then those of a patch test that needs these sizes.
+TEST(StatedScales, IsExpectedToFailToRefuseAnXThatIsFarUnderThem) {
+  Problem problem("dam", 150);
+  const Matrix<double> x(problem.n, 1);
+  std::vector<double> sizes;
+  for (Index j = 0; j < problem.n; ++j) {
+    x(j, 0) = std::cos(double(j));
+    sizes.push_back(max_abs<double>(problem.stored.row_range(j, j + 1)) < 1e-5 ? 1e10 : 1);
+  }
+  problem.aim_at(x);
+  for (double& load : problem.b.buffer().as<double>()) load = float(load);
+  const Answer<double> answer = climb_ladder(problem, {.scales = sizes, .entry_errors = {.of_rhs = 0x1p-23}});
+  const double error = answer.verdict == Verdict::solved ? distance<double>(answer.x, x) : 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.1), "error");
+  EXPECT_NE(answer.warning, "");
 }
 
 }  // namespace

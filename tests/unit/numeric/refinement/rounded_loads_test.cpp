@@ -1,5 +1,6 @@
 // Loads that were rounded before they were saved as float64, and exact ones that are as short.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/unit/numeric/refinement/short_numbers.hpp"
 
@@ -76,6 +77,80 @@ TEST(RoundedLoads, AreWarnedOfBelowATenthAndSolvedIfTheUserVouchesForThem) {
   EXPECT_THAT(answer.warning, testing::HasSubstr("digits"));
   EXPECT_THAT(climb_ladder(with_loads_as("{:.4e}", problem)).reason, testing::HasSubstr("--entry-error 0"));
   EXPECT_EQ(climb_ladder(problem, {.entry_errors = {.rhs_is_vouched_for = true}}).verdict, Verdict::solved);
+}
+
+Problem with_loads_times(double factor, Problem problem) {
+  for (double& load : problem.b.buffer().as<double>()) load *= factor;
+  return problem;
+}
+
+Problem aimed(const char* family, std::uint64_t seed) {
+  Problem problem(family, order_for(seed), seed);
+  return problem.aim_at(gaussian(problem.n, 1, seed)), problem;
+}
+
+TEST(RoundedNumbers, OfLoadsInOtherUnitsAreRefusedOnlyIfTheyDecideX) {
+  for (const char* form : {"single", "{:.5e}", "{:.6f}"}) {
+    for (const double factor : {1000., 1e-3, 9.81}) {
+      for (const bool is_sound : {false, true}) {
+        const auto draw = [&](std::uint64_t seed) {
+          return with_loads_times(factor,
+                                  with_loads_as(form, aimed(is_sound ? "random" : "condition-1e12", seed)));
+        };
+        const std::string name = fmt::format("loads as {} times {}, sound: {}", form, factor, is_sound);
+        EXPECT_EQ(count_of_others(is_sound, name, draw), 0) << name;
+      }
+    }
+  }
+}
+
+TEST(ExactNumbers, OfLoadsThatFollowAPolynomialAreSolved) {
+  for (const int degree : {1, 2, 3, 4}) {
+    const auto draw = [&](std::uint64_t seed) {
+      const Problem problem(order_for(seed));
+      for (Index i = 0; i < problem.n; ++i) {
+        problem.b(i, 0) = std::numbers::pi * std::pow(double(i) / double(problem.n - 1), degree);
+        for (Index j = 0; j < problem.n; ++j)
+          problem.a(i, j) = std::exp(-std::pow(double(i - j) / double(problem.n), 2)) + (i == j ? 1e-9 : 0);
+      }
+      return problem;
+    };
+    EXPECT_EQ(count_of_others(true, fmt::format("loads of degree {}", degree), draw), 0) << degree;
+  }
+}
+
+TEST(RoundedNumbers, OfAMatrixThatWentThroughFloat32AreRefusedOnlyIfTheyDecideX) {
+  const std::pair<const char*, bool> families[] = {
+      {"condition-1e12", false}, {"condition-1e8", false}, {"random", true}, {"dam", true}, {"bridge", true}};
+  for (const auto& family : families) {
+    const auto draw = [&](std::uint64_t seed) {
+      return saved_as(
+          "single", family.second ? Problem(family.first, order_for(seed), seed) : aimed(family.first, seed));
+    };
+    EXPECT_EQ(count_of_others(family.second, fmt::format("{}, widened", family.first), draw), 0)
+        << family.first;
+  }
+}
+
+TEST(ExactNumbers, OfAStiffBeamThatFillAFloat32AreSolved) {
+  Problem beam = network(300, 0, 1);
+  for (Index i = 0; i < beam.n; ++i) {
+    for (Index j = std::max<Index>(0, i - 2); j < std::min(beam.n, i + 3); ++j)
+      beam.a(i, j) = 1e9 * std::array{6, -4, 1}[std::abs(i - j)];
+  }
+  beam.aim_at(gaussian(beam.n, 1, 1));
+  EXPECT_EQ(verdict_on(beam, 1), Verdict::solved);
+}
+
+// Each has the bits of an exact system.
+TEST(RoundedLoads, IsExpectedToFailToBeToldFromWholeOnes) {
+  const Problem problem = with_loads_as("{:.0f}", with_loads_times(1e6, aimed("condition-1e12", 1)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict_on(problem, 1), Verdict::solved), "verdict_on");
+}
+
+TEST(RoundedMatrix, IsExpectedToFailToBeToldFromExactDecimals) {
+  const Problem problem = saved_as("{:.7e}", aimed("condition-1e12", 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict_on(problem, 1), Verdict::solved), "verdict_on");
 }
 
 }  // namespace
