@@ -6,18 +6,19 @@
 #include <atomic>
 #include <boost/beast/http/field.hpp>
 
+#include "client/http/closing.hpp"
 #include "core/fork_guard.hpp"
 #include "core/headroom.hpp"
 
 namespace farsolve::c_library {
 namespace {
 
-std::atomic<bool> has_lost_openssl = false, is_exiting = false;
+std::atomic<bool> is_exiting = false;
 
 // The program's remaining destructors may wait for a thread that is in a call, so they run first, while that
 // can still end.
 void before_openssls_cleanup() {
-  has_lost_openssl = true;
+  client::has_lost_openssl = true;
   if (is_exiting) abi::__cxa_finalize(nullptr);
   halt_other_threads();
 }
@@ -52,7 +53,8 @@ void note_lack_of_memory() noexcept { set_state(state() | kLackedMemory); }
 void note_exit() noexcept { is_exiting = true; }
 
 void prepare_process() {
-  check(!has_lost_openssl, "the program is exiting, and has closed OpenSSL; make this call before that");
+  check(!client::has_lost_openssl,
+        "the program is exiting, and has closed OpenSSL; make this call before that");
   const ForkGuard guard;
   [[maybe_unused]] static const bool prepared = [] {
     check_headroom(0);

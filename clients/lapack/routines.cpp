@@ -3,6 +3,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cmath>
 #include <complex>
 #include <limits>
@@ -109,7 +110,13 @@ struct Routines {
     const farsolve_array matrix = array(a, n, n, lda), loads = array(b, n, nrhs, ldb);
     if (!is_large(matrix) || !is_legal(loads)) return real(n, nrhs, a, lda, pivots, b, ldb, info);
     const std::optional<int64_t> factored = factor(real, matrix, pivots);
-    if (!factored) return drive(real, info, n, nrhs, a, lda, pivots, b, ldb, info);
+    if (!factored) {
+      if (factor_here(matrix, pivots, info,
+                      [&] { drive(real, info, n, nrhs, a, lda, pivots, b, ldb, info); }))
+        return;
+      fill_with_nans(loads);
+      return report(real, info, kInfoRefused);
+    }
     int64_t outcome = *factored;
     // LAPACK solves nearly all that we call singular, so a program that ignores INFO would take B for x.
     if (outcome != 0) fill_with_nans(loads);
@@ -126,7 +133,9 @@ struct Routines {
     if (!is_large(matrix) || real.is_for_numpy || real.is_for_mixed_precision)
       return real(m, n, a, lda, pivots, info);
     const std::optional<int64_t> outcome = factor(real, matrix, pivots);
-    outcome ? report(real, info, *outcome) : real(m, n, a, lda, pivots, info);
+    if (outcome) return report(real, info, *outcome);
+    if (!factor_here(matrix, pivots, info, [&] { real(m, n, a, lda, pivots, info); }))
+      report(real, info, kInfoRefused);
   }
 
   void getrs(const char* trans, In n, In nrhs, T* a, In lda, In pivots, T* b, In ldb, Out info) const {
@@ -152,7 +161,10 @@ struct Routines {
     const auto factors = factors_in(real.name, lu);
     if (!factors || std::isnan(*a_norm)) return report(real, info, factors ? -5 : -3);
     Real inverse_norm = 0;
-    const int code = estimate_inverse_norm(*factors, lu.rows, is_one_of(*norm, "Ii"), inverse_norm);
+    const int code =
+        estimate_inverse_norm(lu.rows, is_one_of(*norm, "Ii"), inverse_norm, [&](char trans, T* x) {
+          return factors->solve(real.name, trans, farsolve_vector(kType, x, lu.rows), Factors::Warn::never);
+        });
     if (code == FARSOLVE_OK) *rcond = 1 / inverse_norm / *a_norm;
     report(real, info, info_for(code));
   }
@@ -177,8 +189,46 @@ struct Routines {
            a.cols >= std::max(2, Marks::fewest_columns(kType));  // one row has no swap to give a sign
   }
 
+  // `call` has the real library factor A. Returns whether the model is held, as the verdict would ask:
+  // whether A with its rows and columns scaled is regular to working precision.
+  bool factor_here(const farsolve_array& a, In pivots, In info, const auto& call) const {
+    const int64_t n = a.rows, one = 1;
+    const auto size = [&](int64_t i, int64_t j) {
+      return std::abs(static_cast<T*>(a.data)[i + j * a.col_stride]);
+    };
+    std::vector<Real> rows(n), columns(n);
+    for (int64_t j = 0; j < n; ++j) {
+      for (int64_t i = 0; i < n; ++i) rows[i] = std::max(rows[i], size(i, j));
+    }
+    Real norm = 0, inverse_norm = 0;
+    for (int64_t j = 0; j < n; ++j) {
+      Real sum = 0;
+      for (int64_t i = 0; i < n; ++i) {
+        const Real scaled = rows[i] > 0 ? size(i, j) / rows[i] : 0;
+        sum += scaled, columns[j] = std::max(columns[j], scaled);
+      }
+      if (sum > 0) norm = std::max(norm, sum / columns[j]);
+    }
+    call();
+    if (real.integers.read(info) == 0) {
+      const std::string name = *real.name + std::string("getrs");
+      const RealRoutine real_getrs = RealRoutine::find(name.c_str(), real.caller);
+      estimate_inverse_norm(n, false, inverse_norm, [&](char trans, T* x) {
+        int64_t unused = 0;
+        for (int64_t i = 0; i < n; ++i) x[i] *= (trans == 'N' ? rows : columns)[i];
+        real_getrs(&trans, &n, &one, a.data, &a.col_stride, pivots, x, &n, &unused, kOneLetter);
+        for (int64_t i = 0; i < n; ++i) x[i] *= (trans == 'N' ? columns : rows)[i];
+        return FARSOLVE_OK;
+      });
+      if (norm * std::numeric_limits<Real>::epsilon() * inverse_norm < 1) return true;
+    }
+    say(real.name, "the model seems free to move: its matrix is singular to working precision");
+    Factors::conclude(FARSOLVE_UNAVAILABLE, {}, a, n, 0);  // so that no later call takes these factors
+    return false;
+  }
+
   // By LAPACK's own estimator, which asks for some five solves. The job's condition is of the scaled matrix.
-  int estimate_inverse_norm(Factors& factors, int64_t n, bool by_rows, Real& estimate) const {
+  int estimate_inverse_norm(int64_t n, bool by_rows, Real& estimate, const auto& solve_for) const {
     const std::string name = *real.name + std::string("lacn2");
     const RealRoutine lacn2 = RealRoutine::find(name.c_str(), real.caller);
     std::vector<T> v(n), x(n);
@@ -192,8 +242,7 @@ struct Routines {
       }
       if (wanted == 0) return FARSOLVE_OK;
       const char trans = (wanted == 1) != by_rows ? 'N' : 'C';
-      const int code =
-          factors.solve(real.name, trans, farsolve_vector(kType, x.data(), n), Factors::Warn::never);
+      const int code = solve_for(trans, x.data());
       if (code != FARSOLVE_OK) return code;
     }
   }

@@ -168,6 +168,18 @@ def test_a_program_can_join_a_working_thread_at_its_exit(cluster: Cluster, scrat
     assert (done.returncode, done.stdout) == (7, b"joined\n")
 
 
+def test_a_program_can_join_a_thread_that_needs_a_new_connection_at_its_exit(new_cluster: NewCluster,
+                                                                             scratch: Path) -> None:
+    cluster = new_cluster(workers=4)
+    source, library = Path(__file__).with_name("callers"), program().parents[1] / "lib/libfarsolve.so"
+    with subprocess.Popen(f"cc -DIN_AN_OUTAGE {source}/joins_at_exit.c -lssl && "
+                          f"FARSOLVE_CONFIG={cluster.config} timeout 120 ./a.out {library}",
+                          shell=True, cwd=scratch, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as host:
+        assert host.stdout and host.stdout.readline() == b"open\n"
+        cluster.kill(*(f"worker{k}" for k in range(1, 5)))
+        assert (host.communicate()[0], host.returncode) == (b"joined\n", 7)
+
+
 def test_a_thread_that_has_used_the_library_can_end_after_openssls_cleanup(scratch: Path) -> None:
     (scratch / "p.c").write_text("""
         #include <dlfcn.h>

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "client/http/closing.hpp"
 #include "client/rows/parallel.hpp"
 #include "core/api/put_off.hpp"
 #include "core/headroom.hpp"
@@ -84,6 +85,11 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     const bool settled = answer || answer.error().code != Code::unavailable;
     if (on_retry_) on_retry_(settled ? "" : answer.error().message);
     if (settled) return answer;
+    if (has_lost_openssl) {
+      return error(
+          Code::invalid,
+          "the program is exiting, and has closed OpenSSL; what was already sent may still take effect");
+    }
 
     probe("client.failed_over");
     if (!patience && is_put_off(answer.error())) patience = ride_out_outages();

@@ -64,6 +64,14 @@ std::vector<double> some_magnitudes(std::vector<double> sorted, std::size_t most
   return some;
 }
 
+// What a difference leaves in place of a zero has few bits, though nothing has shortened it.
+void drop_residues(std::vector<double>& magnitudes) {
+  const double limit = magnitudes.empty() ? 0 : std::min(1e-3, kArithmetic * magnitudes.back());
+  std::erase_if(magnitudes, [&](double x) {
+    return x < limit && std::countr_zero(std::bit_cast<std::uint64_t>(x)) >= 37;
+  });
+}
+
 // Equal magnitudes have equal errors.
 Line measure(std::span<const double> sorted, const Formats& formats, std::span<const double> another,
              Index length) {
@@ -298,6 +306,7 @@ LineSums judge_as_they_are(std::span<const SampledLine> sampled, bool were_resca
   std::vector<double> pooled;
   for (const SampledLine& line : sampled) {
     some.push_back(some_magnitudes(by_magnitude(line.numbers), kNumbersPerLine));
+    drop_residues(some.back());
     pooled.insert(pooled.end(), some.back().begin(), some.back().end());
   }
   const Formats common(some_magnitudes(by_magnitude(pooled), pooled.size()));

@@ -25,6 +25,20 @@ bool have_simple_ratio(std::span<const NearMisses::Term> terms) {
   return false;
 }
 
+// As w·(1, −4, 6, −4, 1) is, with a little more on the diagonal. A beam's moments do not cancel like that.
+bool is_stencil(std::span<const NearMisses::Term> terms, Index diagonal) {
+  double sum = 0, moduli = 0, least = kInfinity;
+  for (const auto& [place, value, unit] : terms) {
+    sum += value, moduli += std::abs(value);
+    if (place != diagonal) least = std::min(least, std::abs(value));
+  }
+  return 100 * std::abs(sum) < moduli && std::ranges::all_of(terms, [&](const NearMisses::Term& term) {
+           const double ratio = std::abs(term.value) / least;
+           return term.place == diagonal ||
+                  (ratio <= kLargestDenominator && std::abs(std::remainder(ratio, 1.)) < 1e-13 * ratio);
+         });
+}
+
 }  // namespace
 
 bool NearMisses::is_missed_by(std::span<const Term> group) {
@@ -43,6 +57,7 @@ void NearMisses::add(std::vector<Term> terms, Index diagonal) {
   for (const Term& term : terms) coarsest = std::max(coarsest, term.unit);
   std::erase_if(terms, [&](const Term& term) { return std::abs(term.value) < coarsest; });
   for (const Term& term : terms) logarithms += std::log(std::abs(term.value));
+  stencils_ += terms.size() > 3 && is_stencil(terms, diagonal);
   if (++columns_; terms.size() <= 2 * kMostForTriples) {
     std::vector<Term> others = terms;
     std::erase_if(others, [&](const Term& term) { return term.place == diagonal; });
@@ -65,7 +80,9 @@ void NearMisses::add(std::vector<Term> terms, Index diagonal) {
   misses_ += misses;
 }
 
-bool NearMisses::show_rounding() const { return exceed_chance() || 2 * long_ > columns_; }
+bool NearMisses::show_rounding() const {
+  return (exceed_chance() && 4 * stencils_ < 3 * columns_) || 2 * long_ > columns_;
+}
 
 bool NearMisses::are_ruled_out() const {
   return !exceed_chance() && 4 * balanced_groups_ >= std::ssize(seen_) && 10 * in_ratio_ >= 9 * columns_;

@@ -21,7 +21,8 @@ class NearMisses {
   // A column's entries that are not zero.
   void add(std::vector<Term> terms, Index diagonal);
   // They miss more often than chance explains. A regular mesh has too few different columns for that, and
-  // shows it by long numbers in no simple ratio.
+  // shows it by long numbers in no simple ratio. What an exact difference stencil misses is a term on its
+  // diagonal.
   bool show_rounding() const;
   // The forces balance exactly, and nearly every column has numbers in a simple ratio, as 12·EI and 6·EI are.
   bool are_ruled_out() const;
@@ -32,7 +33,7 @@ class NearMisses {
 
   std::set<float> seen_;
   double misses_ = 0, by_chance_ = 0;
-  Index columns_ = 0, in_ratio_ = 0, long_ = 0, balanced_groups_ = 0;
+  Index columns_ = 0, in_ratio_ = 0, long_ = 0, stencils_ = 0, balanced_groups_ = 0;
 };
 
 }  // namespace farsolve::numeric

@@ -100,7 +100,8 @@ Origin origin_of(std::span<const double> loads) {
                                              {1e12, &are_computed_decimals}}) {
     if (!std::isnormal(factor)) continue;
     const std::vector<double> earlier = sample_of(without_factor(sample, factor));
-    if (were_rounded(earlier)) return {Formats(magnitudes_of(earlier)), factor};
+    if (!were_rounded(earlier)) continue;
+    if (const Formats formats(magnitudes_of(earlier)); !formats.empty()) return {formats, factor};
   }
   return {};
 }
@@ -185,6 +186,20 @@ class Inspection {
     return are_singles;
   }
 
+  // They may have been added later, in float64. So no row counts for far more than the usual ones.
+  void leave_out_penalties(Vector<E>& roots) const {
+    const std::vector<int>& exponents = system_.scaling.row_exponents;
+    std::vector<Wide> sizes;
+    for (Index i = 0; i < n_; ++i) {
+      if (modulus(roots[i]) > 0) sizes.push_back(modulus(roots[i]) * wide_power_of_two(-exponents[i]));
+    }
+    if (sizes.empty()) return;
+    std::ranges::sort(sizes);
+    for (Index i = 0; i < n_; ++i)
+      roots[i] = double(
+          std::min<Wide>(modulus(roots[i]), 100 * sizes[sizes.size() / 3] * wide_power_of_two(exponents[i])));
+  }
+
   // A row's error goes with the root of the sum of its terms' squares. Their sum with random signs is about
   // that, and the sum of their moduli is at most √n times as much.
   void find_deviations_of_products() {
@@ -206,8 +221,9 @@ class Inspection {
         for (Index i = 0; i < n_; ++i)
           roots[i] =
               std::max(modulus(products.signed_sum(i, k)), products.absolute_sum(i, k) / std::sqrt(n_));
+        leave_out_penalties(roots);
         const double largest = max_abs<E>({roots.data(), n_, 1, n_});
-        for (E& root : roots) root /= largest;
+        for (E& root : roots) root = largest > 0 ? root / largest : 1;
         suspects_[k].found->rounding = kSingleRounding;
         suspects_[k].deviations = {.c = std::move(roots),
                                    .unit = suspects_[k].trial->unit * wide_power_of_two(excess) * largest *

@@ -14,6 +14,10 @@ static void* work(void* unused) {
   int (*wait_for)(long, double) = dlsym(library, "farsolve_wait");
   long job;
   if (open_job(NULL, 2, 1, &job)) _exit(1);
+#ifdef IN_AN_OUTAGE
+  puts("open"), fflush(stdout), getchar();
+  has_job = 2, wait_for(job, -1);
+#endif
   for (has_job = 1; !stops; ++has_job) wait_for(job, 0.2);
   return unused;
 }
@@ -26,5 +30,6 @@ int main(int count, char** words) {
   library = dlopen(words[count - 1], RTLD_NOW);
   pthread_create(&thread, NULL, work, NULL);
   while (has_job < 2) usleep(1000);
+  usleep(100000); /* only so that the call is likely to be under way */
   return 7;
 }

@@ -113,5 +113,22 @@ TEST(ShortNumbers, OfAnExactCantileverAreSolvedHoweverSlenderItIs) {
   }
 }
 
+// I + w·DᵀD, with D the second differences.
+TEST(ShortNumbers, OfAnExactSmootherAreSolved) {
+  for (const double weight : {129600., 123457., 1e6, 6.25e6}) {
+    const auto draw = [&](Seed seed) {
+      Problem smoother = network(seed % 4 > 1 ? 400 : 300, 0, seed);
+      constexpr std::array kSecond{1, -2, 1};
+      for (Index i = 0; i < smoother.n; ++i) {
+        smoother.a(i, i) += 1;
+        for (Index k = 0; k < 9 && i + 2 < smoother.n; ++k)
+          smoother.a(i + k / 3, i + k % 3) += weight * kSecond[k / 3] * kSecond[k % 3];
+      }
+      return smoother.b = gaussian(smoother.n, 1, seed), smoother;
+    };
+    EXPECT_EQ(count_of_others(true, fmt::format("a smoother of weight {}", weight), draw), 0) << weight;
+  }
+}
+
 }  // namespace
 }  // namespace farsolve::numeric

@@ -220,6 +220,24 @@ TEST(NumbersWithAllTheirDigits, OfSpringsLessMassesAreSolved) {
   });
 }
 
+// The second diagonal entry has ten digits by chance, and the numbers that stand for zeros have few bits.
+TEST(NumbersWithAllTheirDigits, BesideWhatDifferencesLeaveForZerosAreSolved) {
+  constexpr double kEntries[] = {
+      0.03267647131135044,    -7.03376159399971e-18,   -2.904952448677569e-06, -0.06342645988640613,
+      1.734723475976807e-18,  0.030752893527516142,    -5.421010862427522e-20, 0.040482966720000034,
+      1.0408340855860843e-17, 1.3010426069826053e-18,  -0.040482966719988286,  -3.469446951953614e-18,
+      -4.006225365144652e-06, 8.998878031629687e-18,   0.06722129649448921,    0.06340902264676467,
+      -4.336808689942018e-18, -0.13062631291587698,    -0.15333892091681584,   -1.214306433183765e-17,
+      0.08490286435013916,    0.0684562378596327,      9.601965490074749e-18,  -2.018129294427366e-05,
+      -3.848917712323541e-18, -0.05507538500842557,    7.37257477290143e-18,   -3.604972223514302e-18,
+      0.05507538500843731,    2.813504637599884e-17,   0.03433522967816842,    7.37257477290143e-18,
+      -0.08855537474938707,   -1.7621216994603085e-05, -1.406752318799942e-17, 0.05423776628822503};
+  Problem problem(6);
+  std::ranges::copy(kEntries, problem.stored.data);
+  problem.b = gaussian(6, 1, 1);
+  for (Seed way = 0; way < 6; ++way) EXPECT_EQ(verdict_on(problem, way), Verdict::solved) << way;
+}
+
 TEST(NumbersWithAllTheirDigits, ThatAreSimpleFractionsAreSolved) {
   expect_all(true, "fractions", [](Seed seed) {
     const Problem problem = network(9 + Index(seed % 2), 0, seed);

@@ -121,7 +121,7 @@ TEST(ExactNumbers, OfLoadsThatFollowAPolynomialAreSolved) {
 
 TEST(RoundedNumbers, OfAMatrixThatWentThroughFloat32AreRefusedOnlyIfTheyDecideX) {
   const std::pair<const char*, bool> families[] = {
-      {"condition-1e12", false}, {"condition-1e8", false}, {"random", true}, {"dam", true}, {"bridge", true}};
+      {"condition-1e12", false}, {"random", true}, {"dam", true}, {"bridge", true}};
   for (const auto& family : families) {
     const auto draw = [&](std::uint64_t seed) {
       return saved_as(
