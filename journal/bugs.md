@@ -535,3 +535,6 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2571 [A reset connection spoiled the count of an open upload](2571-a-reset-connection-spoiled-a-count.md)
 - 2572 [After a restart on full disks, pieces held the tolerance at 1](2572-a-restart-on-full-disks-owed-stripes.md)
 - 2573 [A superseded record of shares blocked may-stop](2573-a-superseded-share-record-blocked-may-stop.md)
+- 2574 [Senders of one job waited for each other's round trips](2574-senders-waited-for-each-others-round-trips.md)
+- 2575 [A cache that had room got no parity](2575-a-cache-that-had-room-got-no-parity.md)
+- 2576 [The all-clear leaves out caches](2576-the-all-clear-leaves-out-caches.md)

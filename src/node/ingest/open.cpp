@@ -214,6 +214,15 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
                                                                : control::Freshness::hint);
                  });
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
+    // Most of a crowd find the job as they want it. They will write nothing, so the next need not wait.
+    if (turn && earlier && earlier->state() == pb::UPLOADING) {
+      pb::Job wanted = earlier.value();
+      if (!sender.admit_only) set_shape(wanted, shape);
+      if ((sender.admit_only || control::holds_room(wanted.claim())) &&
+          capture([&] { join(wanted, shape.parts(), label, sender); }) &&
+          wanted.SerializeAsString() == earlier->SerializeAsString())
+        turn.reset();
+    }
     earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id, false);
     UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender)};
     was_open = true;

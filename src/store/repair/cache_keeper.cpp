@@ -13,7 +13,7 @@ constexpr Index kSharesForCopies = 4;
 // More than the eviction of a cache's spares gives back, so that it is not undone. Small fragments take
 // pages.
 constexpr Index kSharesForParity = 2;
-constexpr Bytes kLeastRoomForParity = 16 * kMiB;
+constexpr Bytes kLeastRoomForParity = 16 * kMiB, kRoomBesideParity = 32 * kMiB;
 constexpr Index kCopiesAtOnce = 8;
 constexpr Seconds kTimeToCopyAway{5}, kCopyTimeout{60};
 
@@ -85,17 +85,23 @@ std::vector<BlockId> CacheKeeper::blocks_for_parity(const std::string& bucket, c
                                      : health.tolerance() + absent >= cluster_map.wanted_tolerance();
     if (health.is_readable() && !is_safe) weak.push_back(id);
   }
-  if (!weak.empty() && !has_room_for_parity(block_size * std::ssize(found.block_health))) weak.clear();
+  if (!weak.empty() && !has_room_for_parity(block_size * std::ssize(found.block_health), Purpose::repair))
+    weak.clear();
   return weak;
 }
 
-bool CacheKeeper::has_room_for_parity(Bytes size) const {
+bool CacheKeeper::has_room_for_parity(Bytes size, Purpose purpose) const {
   const auto cluster_map = peers_.cluster_map();
   if (cluster_map->tolerance_for(Purpose::repair) < cluster_map->wanted_tolerance()) return false;
   std::vector<Member> takers;
   for (const Member* worker : cluster_map->ring()) takers.push_back(*worker);
   const auto rooms = peers_.ask<pb::StoreRoom>(takers, pb::StoreAskRoom(), Peers::Wait::unless_silent);
-  const Bytes share = kLeastRoomForParity + kSharesForParity * planned_bytes_per_worker(size, *cluster_map);
+  const Bytes planned = planned_bytes_per_worker(size, *cluster_map);
+  Bytes share = kLeastRoomForParity + kSharesForParity * planned;
+  // That happens once, when the copies are there, and so cannot fight the collectors.
+  if (purpose == Purpose::put)
+    share =
+        std::min(share, kRoomBesideParity + planned - planned_bytes_per_worker(size, *cluster_map, false));
   return std::ranges::all_of(takers, [&](const Member& worker) {
     const Bytes free = rooms.contains(worker.name) ? rooms.at(worker.name).free() : worker.disk_free;
     return free >= collector_.kept_free(Portion::spares, worker.disk_total) + share;

@@ -168,6 +168,27 @@ TEST_F(Matrices, TheAllClearIsExpectedToFailToWaitForTheParityOfACache) {
   });
 }
 
+TEST_F(Matrices, ALargeCacheIsAcknowledgedWithParityIfThatLeavesTheDisksHalfFree) {
+  for (const char* name : kWorkers) cluster.world.node(name).drive().set_capacity(10 * kGiB);
+  cluster.run([&] {
+    const auto has_room_for = [&](Bytes size) {
+      return cluster.at("a1", [&](Worker& w) { return Result(w.store().has_room_for_parity_of_cache(size)); })
+          .value();
+    };
+    EXPECT_TRUE(has_room_for(10 * kGiB));
+    EXPECT_FALSE(has_room_for(30 * kGiB));
+  });
+}
+
+TEST_F(Matrices, ACacheIsExpectedToFailToGetParityOnTinyDisksThatAreAlmostEmpty) {
+  cluster.leave_no_room_for_parity_of_caches();
+  cluster.run([&] {
+    solve("job");
+    const bool has_parity = parts().at(0).protected_fully;
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_parity), "has_parity");
+  });
+}
+
 TEST_F(Matrices, ACacheGetsItsParityOnceTheDisksHaveRoomAndNoSooner) {
   cluster.leave_no_room_for_parity_of_caches();
   cluster.run([&] {

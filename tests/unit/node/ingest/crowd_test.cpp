@@ -19,5 +19,23 @@ TEST(AThousandSenders, OpenOneUploadThroughFewWorkersThoughTheVotersAreSlow) {
   });
 }
 
+TEST(AHundredSenders, OfARunThatIsOpenDoNotWaitForEachOthersRoundTrips) {
+  Cluster cluster{1};
+  cluster.run([&] {
+    const auto open = [](Worker& worker) {
+      return worker.uploads().create("job", {384}, {}, {}, {}, {.run = run_called("run")});
+    };
+    const auto time_for = [&](Index senders) {
+      const Instant began = now();
+      for_each_index(senders, senders, [&](Index) { cluster.once_at("a1", open).value(); }).value();
+      return (now() - began).count();
+    };
+    cluster.at("a1", open).value();
+    double in_turn = 0;
+    for (int sender = 0; sender < 100; ++sender) in_turn += time_for(1);
+    EXPECT_LT(time_for(100), in_turn / 2);
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::node
