@@ -27,16 +27,21 @@ function [x, job] = farsolve(A, b, varargin)
   [id, options] = split_options(varargin);
   check_input(A, b);
   find_gateway();
+  is_single = false;
   loads = as_loads(b, ~isreal(b));  % before a job is opened, which a refusal would leave behind
   if ischar(A)
     handle = call('open_on', id, A);
   else
-    [A, is_complex] = as_rows(A);
+    [A, is_complex, class_of_a] = as_rows(A);
+    is_single = strcmp(class_of_a, 'single');
     handle = call('open', id, int64(size(b, 1)), type_of(is_complex));
   end
   closer = onCleanup(@() attempt('close', handle));
   set_option(handle, 'stays', 'yes');
   set_option(handle, 'until', 'ended');
+  if is_single  % it is part of the job's data, which a repeated call must match
+    set_option(handle, 'entry_error', double(eps('single')));
+  end
   for k = 1:2:numel(options)
     set_option(handle, options{k:k + 1});
   end
@@ -59,13 +64,14 @@ function check_input(A, b)
   end
 end
 
-function [rows_of, is_complex] = as_rows(A)
+function [rows_of, is_complex, class_of_a] = as_rows(A)
   if isa(A, 'function_handle')
     [rows_of, sample] = deal(A, A(1));
   else
     [rows_of, sample] = deal(@(rows) A(rows, :), A);
   end
   is_complex = ~isreal(sample);
+  class_of_a = class(sample);
 end
 
 % It waits a second at a time, so that Ctrl-C is heard, and through any outage.

@@ -18,6 +18,9 @@ function lu = farsolve_lu_factor(A, varargin)
   closer = onCleanup(@() attempt('close', handle));
   if ~ischar(A)
     set_option(handle, 'stays', 'yes');
+    if isa(A, 'single')
+      set_option(handle, 'entry_error', double(eps('single')));
+    end
     for k = 1:2:numel(options)
       set_option(handle, options{k:k + 1});
     end

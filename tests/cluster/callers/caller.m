@@ -17,6 +17,8 @@ assert(farsolve(@(rows) R(rows, :), 1i * b(:, 1), 'transpose', 'T'), double(R).'
 assert(coarse.matrix.kept_until_s > 0);
 assert(coarse.entry_error, 2^-23, 1e-20);
 [~, later] = farsolve(coarse.id, b, 'entry_error', 1e-14);
+[~, earlier] = farsolve(R, b, 'entry_error', 2^-23);  % as earlier releases sent it
+farsolve(R, b, 'id', earlier.id);
 [~, understated] = farsolve(R, b, 'entry_error', 1e-14);
 [~, mixed] = farsolve(@(rows) cast(R(rows, :), merge(isscalar(rows), 'double', 'single')), b);
 assert([later.entry_error, understated.entry_error, mixed.entry_error], 2^-23 * [1, 1, 1], 1e-20);
