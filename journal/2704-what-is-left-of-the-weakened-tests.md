@@ -5,7 +5,7 @@
 ## Restored or mended
 
 - Seeds 17562041 of `*SixDigits` and 17570042 of `*OnBadLinks` are replayed again, and pass.
-- In seed 166 of the rivals, an exact system was once refused as rounded. Which rival wins depends on every timer, so `RefusesNoneOfTheSoundSystemsThatWereOnceRivals` gives each an id of its own. None is wrongly refused now. The verdict has changed since ([2303](2303-more-traces-of-floating-bodies.md)); we did not find which change mended it.
+- In seed 166 of the rivals, an exact system was once refused as rounded. Which rival wins depends on every timer, so `RefusesNoneOfTheSoundSystemsThatWereOnceRivals` gives each an id of its own. The refusal came back, and [2673](2673-two-exact-systems-were-called-rounded.md) mends it.
 - The "endless" jobs of `test_queue.py` and `test_jobs.py` were not. Their 4,000 rounds mostly wait for the links, so on a starved machine they can end before the jobs beside them. They are now held before their refinement. That could be the failure of the small jobs in [0657](0657-the-watchdogs-socket-held-up-the-loop.md), but its message was not kept.
 
 ## Fairness

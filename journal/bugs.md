@@ -507,6 +507,13 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2654 [In Octave, a stated error lowered that of a single A](2654-octave-lowered-the-error-of-a-single.md)
 - 2655 [An attached handle lost its matrix](2655-an-attached-handle-lost-its-matrix.md)
 - 2656 [A program that joined a working thread at its exit never ended](2656-a-working-thread-could-not-be-joined.md)
+- 2670 [A matrix that had gone through float32 could decide x](2670-a-widened-matrix-decided-x.md)
+- 2671 [Rounded loads passed for exact after a change of units](2671-rounded-loads-in-other-units.md)
+- 2672 [An x far under its stated sizes can be mostly error](2672-an-x-far-under-its-stated-sizes.md)
+- 2673 [Exact smoothers, and a body on very weak springs, were called rounded](2673-two-exact-systems-were-called-rounded.md)
+- 2674 [A joined thread tried to connect for ever at the exit](2674-a-thread-tried-to-connect-for-ever-at-the-exit.md)
+- 2675 [A floating body that was left to the real library got an x](2675-the-real-library-solved-a-floating-body.md)
+- 2676 [An earlier release's Octave call with a single A could not be repeated](2676-an-earlier-octave-call-could-not-be-repeated.md)
 - 2563 [Uploaded rows were evicted after two idle minutes](2563-uploaded-rows-were-evicted-after-two-idle-minutes.md)
 - 2700 [The Slurm script awaited a cluster that needed its worker](2700-the-slurm-script-awaited-a-cluster-that-needed-its-worker.md)
 - 2701 [Nothing paged when only one site had workers](2701-nothing-paged-when-only-one-site-had-workers.md)

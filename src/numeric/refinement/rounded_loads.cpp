@@ -16,7 +16,9 @@ constexpr std::size_t kSampled = 256;
 constexpr double kDeviations = 3;
 constexpr int kMostRoundDigits = 6;
 constexpr double kRound = 1e-4;  // of a unit in the last of them
-constexpr double kSingleRounding = 0x1p-24, kSingleDeviation = 0.43 * kSingleRounding;  // of each number
+constexpr double kSingleRounding = 0x1p-24;
+// Twice that of each number, since random draws find both the rows' errors and the row that feels them most.
+constexpr double kSingleDeviation = 2 * 0.43 * kSingleRounding;
 constexpr Index kSampledColumns = 16;
 constexpr std::size_t kEnoughSingles = 8;
 constexpr Goal kRoughly{&Errors::relative_residual, 1e-3, 1e-2};
