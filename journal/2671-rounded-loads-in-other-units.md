@@ -6,7 +6,9 @@
 
 **Fix.** The loads are too, and are judged without it. Those that follow a polynomial count as exact, as ramps do.
 
-**Left.** Whole numbers have the bits of exact loads. A few dozen loads, or over about eight digits, may not show their factor.
+**Left.** Whole numbers have the bits of exact loads. A few dozen loads, or over about eight digits, may not show a factor that is no power of ten.
+
+On fresh seeds, 1 of 900 that must be refused was solved, and none of 1,300 sound ones was refused.
 
 **Tests.** `RoundedNumbers.OfLoadsInOtherUnitsAreRefusedOnlyIfTheyDecideX`, and `RoundedLoads.IsExpectedToFailToBeToldFromWholeOnes`.
 

@@ -82,6 +82,19 @@ bool follow_a_polynomial(std::span<const double> sample) {
   return 3 * vanishing > all;
 }
 
+// A few singles do not show their common factor. So powers of ten are tried, and zero means none of them.
+double power_of_ten_beside_singles(std::span<const double> sample) {
+  if (sample.size() < kEnoughSingles) return 0;
+  for (const double power : {1e-9, 1e-6, 1e-3, 1e-2, 1e-1, 1e1, 1e2, 1e3, 1e6, 1e9}) {
+    const auto fits = [&](double x) {
+      return std::abs(float(x / power) * power - x) <= 4 * kEpsilon * std::abs(x);
+    };
+    if (std::ranges::all_of(sample, fits) && are_computed_singles(without_factor(sample, power)))
+      return power;
+  }
+  return 0;
+}
+
 // Computed loads were rounded to these formats, and then multiplied by the factor.
 struct Origin {
   Formats formats{std::span<const double>()};
@@ -92,10 +105,14 @@ Origin origin_of(std::span<const double> loads) {
   const std::vector<double> sample = sample_of(loads), magnitudes = magnitudes_of(sample);
   if (looks_rounded(loads) && (are_computed_decimals(sample) || went_through_float32(sample)))
     return {Formats(magnitudes)};
+  if (const double power = power_of_ten_beside_singles(magnitudes); power > 0 && !follow_a_polynomial(sample))
+    return {Formats(magnitudes_of(without_factor(sample, power))), power};
   const double unit = common_factor(magnitudes);
   if (std::ranges::all_of(sample, [](double x) { return x == std::floor(x); }) ||
       (unit > 0 && is_power_of(2, unit) && unit < 0.75) || follow_a_polynomial(sample))
     return {};
+  Origin coarsest;
+  double coarsest_unit = 0;
   // The powers keep them from being whole. A power of ten leaves only noise, which any other removes.
   for (const auto& [factor, were_rounded] : {std::pair(unit * 0x1p40, &went_through_float32),
                                              {unit * 1e12, &are_computed_decimals},
@@ -103,9 +120,12 @@ Origin origin_of(std::span<const double> loads) {
     if (!std::isnormal(factor)) continue;
     const std::vector<double> earlier = sample_of(without_factor(sample, factor));
     if (!were_rounded(earlier)) continue;
-    if (const Formats formats(magnitudes_of(earlier)); !formats.empty()) return {formats, factor};
+    const std::vector<double> sorted = magnitudes_of(earlier);
+    const Formats formats(sorted);
+    if (const double last = formats.last_digit_of(sorted.back()).unit * factor; last > coarsest_unit)
+      coarsest = {formats, factor}, coarsest_unit = last;
   }
-  return {};
+  return coarsest;
 }
 
 template <Entry E>
@@ -345,7 +365,9 @@ class Inspection {
 }  // namespace
 
 bool may_be_rounded_loads(std::span<const double> loads) {
-  return looks_rounded(loads) || common_factor(magnitudes_of(sample_of(loads))) > 0;
+  if (looks_rounded(loads)) return true;
+  const std::vector<double> magnitudes = magnitudes_of(sample_of(loads));
+  return common_factor(magnitudes) > 0 || power_of_ten_beside_singles(magnitudes) > 0;
 }
 
 template <Entry E>
