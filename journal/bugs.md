@@ -535,6 +535,7 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2623 [Witnesses to a model's size were too few, or never enough](2623-who-can-say-that-a-model-is-too-large.md)
 - 2624 [Aborts from outside failed a sound job](2624-aborts-from-outside-failed-a-job.md)
 - 2625 [A worker that keeps restarting never scrubs](2625-a-restarting-worker-never-scrubs.md)
+- 2626 [Another program's lack of memory restarted a worker](2626-another-programs-shortage-restarted-a-worker.md)
 - 2461 [One holder's exit evicted another's matrix](2461-one-holders-exit-evicted-anothers-matrix.md)
 - 2462 [A test of small jobs was a toss of a coin](2462-a-test-of-small-jobs-was-a-toss-of-a-coin.md)
 - 2463 [A loop of p?gesv on unaligned submatrices stopped on full disks](2463-a-loop-of-p-gesv-on-unaligned-submatrices-stopped-on-full-disks.md)

@@ -78,10 +78,13 @@ int stop_descriptor() {
 }
 
 // The system, a voter and an uploading client need some of the machine too.
-Bytes spendable_memory(const Settings& settings) {
-  if (settings.memory_mb > 0) return settings.memory_mb * kMiB;
+Bytes memory_of_host() {
   const Bytes machine = Bytes(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
   return std::min(memory_limit(), machine - std::min(machine / 6, 2 * kGiB));
+}
+
+Bytes spendable_memory(const Settings& settings) {
+  return settings.memory_mb > 0 ? settings.memory_mb * kMiB : memory_of_host();
 }
 
 // Without the pages of files, such as its code and the tiles that it has spilled.
@@ -225,7 +228,7 @@ void keep_worker(std::unique_ptr<RealWorker>& worker, EventLoop& loop, const Nod
 
 void run_worker(const NodeConfig& config) {
   // A worker that holds little, or whose models hold much, is not the kernel's next victim.
-  keep_decoy([much = std::min(spendable_memory(config.settings), memory_limit()) / 2] {
+  keep_decoy([much = memory_of_host() / 2] {
     if (anonymous_memory() > much && matrix::sandboxed_memory() < much / 8) restart_for_memory();
   });
   const int stop = stop_descriptor();

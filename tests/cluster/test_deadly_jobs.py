@@ -79,7 +79,7 @@ def test_aborts_from_outside_fail_no_job(new_cluster: NewCluster, example: Examp
     cluster, system = new_cluster(workers=4, rtt_ms=0, may_crash=True), example("random", 1500)
     holds.hold("deadly", "loading")
     cluster.submit(system, id="deadly", method="dense", panel_width=32)
-    crash_each_epoch(cluster, signal.SIGABRT, 3)
+    crash_each_epoch(cluster, signal.SIGABRT, 8)
     holds.release("deadly")
     cluster.finish("deadly", system)
 
@@ -123,6 +123,20 @@ def test_a_full_worker_starts_again_when_the_kernel_takes_its_decoy(new_cluster:
     cluster.ask("cancel", "greedy")
     cluster.solve(example("random", 200))
     assert cluster.nodes("worker") == workers
+
+
+def test_a_worker_with_little_of_its_hosts_memory_outlives_its_decoy(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=0, settings={"memory_mb": 800})
+    workers = cluster.nodes("worker")
+    holds.hold("large", 0)
+    assert commit(cluster, "large", "13600 real", method="dense", precision="fp64").status == 200
+    wait_until(lambda: any(anonymous_mb(worker.pid) > 800 / 2 for worker in workers), "a busy worker", 300)
+    busy = max(workers, key=lambda worker: anonymous_mb(worker.pid))
+    (decoy,) = decoys_of(cluster, busy)
+    os.kill(decoy, signal.SIGKILL)
+    wait_until(lambda: decoys_of(cluster, busy) - {decoy}, "another decoy")
+    assert not busy.own_restarts()
+    cluster.ask("cancel", "large")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a process that is killed cannot start again")
