@@ -202,8 +202,9 @@ def either_width(flags: str) -> str:
 
 
 def test_sound_programs_of_either_width_can_be_the_same_file(scratch: Path) -> None:
-    run(scratch, f"{either_width('-DINTEGER=int -llapack -o narrow')};"
-                 f"{either_width('-DINTEGER=long -l:liblapack64.so.3 -o wide')}; cmp narrow wide")
+    # gold orders libc's symbols by how many names it has read before them, so libc comes before either.
+    run(scratch, f"{either_width('-DINTEGER=int -lc -llapack -o narrow')};"
+                 f"{either_width('-DINTEGER=long -lc -l:liblapack64.so.3 -o wide')}; cmp narrow wide")
     assert not run(scratch, "./wide", 2).stdout
 
 
