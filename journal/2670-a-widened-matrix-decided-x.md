@@ -12,4 +12,4 @@
 
 **Tests.** `RoundedNumbers.OfAMatrixThatWentThroughFloat32AreRefusedOnlyIfTheyDecideX`, and `RoundedMatrix.IsExpectedToFailToBeToldFromExactDecimals`.
 
-**Cost.** One pass for a model, or a matrix of short numbers, whose norms allow errors to grow a million times. If it is float32's, a second one, six solves and their passes. It was not timed.
+**Cost.** One pass for a model, or a matrix of short numbers, whose norms allow errors to grow a million times. If it is float32's, a second one, twelve solves and some passes. It was not timed.

@@ -514,6 +514,7 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2674 [A joined thread tried to connect for ever at the exit](2674-a-thread-tried-to-connect-for-ever-at-the-exit.md)
 - 2675 [A floating body that was left to the real library got an x](2675-the-real-library-solved-a-floating-body.md)
 - 2676 [An earlier release's Octave call with a single A could not be repeated](2676-an-earlier-octave-call-could-not-be-repeated.md)
+- 2677 [Now and then, rounded loads decided x all the same](2677-one-draw-missed-the-weakest-motion.md)
 - 2563 [Uploaded rows were evicted after two idle minutes](2563-uploaded-rows-were-evicted-after-two-idle-minutes.md)
 - 2700 [The Slurm script awaited a cluster that needed its worker](2700-the-slurm-script-awaited-a-cluster-that-needed-its-worker.md)
 - 2701 [Nothing paged when only one site had workers](2701-nothing-paged-when-only-one-site-had-workers.md)

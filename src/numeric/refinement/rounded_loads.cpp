@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t kSampled = 256;
 constexpr double kDeviations = 3;
+constexpr Index kDraws = 4;  // of random errors, since one may hardly excite the weakest motion
 constexpr int kMostRoundDigits = 6;
 constexpr double kRound = 1e-4;  // of a unit in the last of them
 constexpr double kSingleRounding = 0x1p-24;
@@ -288,13 +289,21 @@ class Inspection {
   Matrix<E> most_sensitive_rows(const Scaling* weights) const {
     const auto solve = tools_.corrector.sharpened().solve;
     const Matrix<E> loads(n_, std::ssize(suspects_)), units = Matrix<E>::zeros(n_, loads.cols);
-    system_.compute([&] {
-      const Vector<E> shares = random_vector<E>(n_, system_.seed);
-      for (Index k = 0; k < loads.cols; ++k) {
-        for (Index i = 0; i < n_; ++i) loads(i, k) = suspects_[k].deviations.c[i] * shares[i];
-      }
-    });
-    const Matrix<E> moved = solve(Op::plain, loads);
+    const Matrix<E> moved = Matrix<E>::zeros(n_, loads.cols);
+    for (Index draw = 0; draw < kDraws; ++draw) {
+      system_.compute([&] {
+        const Vector<E> shares = random_vector<E>(n_, system_.seed + draw);
+        for (Index k = 0; k < loads.cols; ++k) {
+          for (Index i = 0; i < n_; ++i) loads(i, k) = suspects_[k].deviations.c[i] * shares[i];
+        }
+      });
+      const Matrix<E> y = solve(Op::plain, loads);
+      system_.compute([&] {
+        for (Index k = 0; k < loads.cols; ++k) {
+          for (Index j = 0; j < n_; ++j) moved(j, k) += modulus(y(j, k));
+        }
+      });
+    }
     system_.compute([&] {
       for (Index k = 0; k < loads.cols; ++k)
         units(heaviest_rows<E>(moved.col_range(k, k + 1), 1, weights)[0], k) = 1;

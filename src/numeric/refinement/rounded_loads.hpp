@@ -17,7 +17,7 @@ struct RoundedLoad {
 // Whether they are short, or were before a change of units. It takes microseconds.
 bool may_be_rounded_loads(std::span<const double> loads);
 
-// Short loads that may decide x take six solves and their passes, however many they are. Others take none.
+// Short loads that may decide x take twelve solves and some passes, however many they are. Others take none.
 template <Entry E>
 std::vector<RoundedLoad> judge_rounded_loads(const Tools<E>& tools, const InverseNorms& inverse,
                                              std::span<const Candidate<E>> candidates);

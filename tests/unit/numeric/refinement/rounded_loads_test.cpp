@@ -104,6 +104,22 @@ TEST(RoundedNumbers, OfLoadsInOtherUnitsAreRefusedOnlyIfTheyDecideX) {
   }
 }
 
+// One draw of random errors may hardly excite that motion.
+TEST(RoundedLoads, DoNotDecideASingleWeakMotionWhateverTheSeed) {
+  Problem problem("condition-1e8", 100);
+  for (Index i = 0; i < problem.n; ++i) problem.a(i, 1) = problem.a(i, 0) + problem.a(i, 1) / 100;
+  problem.aim_at(gaussian(problem.n, 1, 1));
+  RemoteSystem<double> system = with_loads_as("single", problem).factored();
+  system.entry_errors.scrutiny = Scrutiny::none;
+  std::vector<double> changes;
+  for (system.seed = 0; system.seed < 500; ++system.seed) {
+    const Answer<double> answer = find_answer(system, problem.b);
+    ASSERT_NE(answer.verdict, Verdict::solved) << system.seed;
+    changes.push_back(answer.forward_error_estimate);
+  }
+  EXPECT_GT(2 * std::ranges::min(changes), std::ranges::max(changes));
+}
+
 TEST(ExactNumbers, OfLoadsThatFollowAPolynomialAreSolved) {
   for (const int degree : {1, 2, 3, 4}) {
     const auto draw = [&](std::uint64_t seed) {
