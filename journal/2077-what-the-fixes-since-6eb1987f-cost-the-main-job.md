@@ -21,3 +21,13 @@ The same again for 73027df7, without the runs to warm up:
 | the workers' CPU | 77, 60, 61 | 64, 58, 61 |
 
 This job meets neither the parity of waiting pieces, nor saved refinements, nor the determinant's sign. Those are untimed.
+
+And for 6e500fdc, after one run each to warm up:
+
+| seconds | 6eb1987f | 6e500fdc |
+|---|---|---|
+| to the answer | 8.8, 8.5, 8.8 | 9.0, 8.6, 8.5 |
+| to the acknowledgement | 9.9, 9.8, 10.1 | 12.9, 12.8, 12.5 |
+| one more load case | 2.5, 2.4, 2.4 | 2.3, 2.5, 2.2 |
+
+The acknowledgement comes 3 s later, presumably because it now waits for the cache's parity. That fix was not timed alone.
