@@ -523,6 +523,11 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2704 [What is left of the weakened tests](2704-what-is-left-of-the-weakened-tests.md)
 - 2511 [An outage counted against imported pins](2511-an-outage-counted-against-imported-pins.md)
 - 2512 [A doubt ended by an old roster](2512-a-doubt-ended-by-an-old-roster.md)
+- 2520 [Remove trusted an old drain](2520-remove-trusted-an-old-drain.md)
+- 2521 [Survivors erased what an import needed](2521-survivors-erased-what-an-import-needed.md)
+- 2522 [A lost cache blocked removals](2522-a-lost-cache-blocked-removals.md)
+- 2523 [An outage counted against an imported renewal](2523-an-outage-counted-against-an-imported-renewal.md)
+- 2524 [A recovery overwrote the list of missed deletes](2524-a-recovery-overwrote-the-list-of-missed-deletes.md)
 - 2600 [A job that crashed its workers, or outgrew their memory, stopped them and never failed](2600-a-job-that-crashed-its-workers-never-failed.md)
 - 2601 [A power cut cost more than the budget: the second attempt](2601-snapshots-for-a-power-cut.md)
 - 2602 [Helpers and passengers lost their whole refinement](2602-helpers-and-passengers-lost-their-refinement.md)

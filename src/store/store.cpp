@@ -8,6 +8,13 @@ namespace {
 
 constexpr std::size_t kLongestBucketName = 1024;
 constexpr std::size_t kDigestSize = 32;
+constexpr Seconds kTimeToReport{12};
+
+// To this worker itself: the store may need it again after its drain has ended. Throws Failure.
+void report_as_not_drained(Rpc& rpc) {
+  const auto reply = rpc.call<pb::StoreDone>(rpc.address(), pb::StoreDrained(), kTimeToReport);
+  if (!reply && !is_not_served(reply.error())) throw Failure(reply.error());
+}
 
 }  // namespace
 
@@ -19,7 +26,9 @@ Store::~Store() = default;
 Status Store::open() {
   Parts& parts = *parts_;
   if (const Status opened = parts.local_store.open(); !opened) return opened;
-  parts.service.emplace(parts.rpc, parts.local_store);
+  parts.service.emplace(parts.rpc, parts.local_store, [&parts] {
+    if (parts.peers.self().draining) report_as_not_drained(parts.rpc);
+  });
   parts.repairer.emplace(parts.rpc, parts.peers, parts.local_store, parts.fetcher, parts.block_writer,
                          parts.pace);
   parts.trimmer.emplace(parts.rpc, parts.peers, parts.local_store, parts.fetcher, parts.block_writer,

@@ -180,7 +180,8 @@ std::vector<Member> Generations::with_remembered(std::vector<Member> workers) {
                          .address = record.address(),
                          .threads = record.threads(),
                          .memory = record.memory(),
-                         .live = true});
+                         .live = true,
+                         .draining = record.draining()});
   }
   std::ranges::sort(workers, {}, &Member::name);
   return workers;

@@ -35,7 +35,15 @@ Membership::State::State(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk,
   scope_.spawn([this] { look_for_ever(); });
   scope_.spawn([this] { failure_detector_.keep(); });
   scope_.spawn([this] { watch_voters(); });
-  scope_.spawn([this] { history.keep_saving(timing.beat); });
+  scope_.spawn([this] {
+    // Its store takes writes before the voters have answered.
+    std::ignore = capture([this] {
+      for (const Member& known : history.with_remembered({})) {
+        if (known.name == self.name && !joined) self.draining = known.draining;
+      }
+    });
+    history.keep_saving(timing.beat);
+  });
   scope_.spawn([this] { count_latecomers(); });
   scope_.spawn([this] { compare_clocks(); });
 }

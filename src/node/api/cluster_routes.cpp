@@ -8,6 +8,7 @@
 #include "node/api/documents/estimate.hpp"
 #include "node/api/documents/stopping.hpp"
 #include "node/api/versioned_change.hpp"
+#include "node/worker/drain_mark.hpp"
 #include "store/coding/cluster_map.hpp"
 
 namespace farsolve::node {

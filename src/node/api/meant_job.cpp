@@ -16,7 +16,7 @@ class Misses {
  public:
   Misses(control::KeyValue& etcd, const std::string& id)
       : etcd_(etcd),
-        key_(fmt::format("version/missed/{}/{}", owner_of(id), checksum(sha256(id)) % kLists)),
+        key_(fmt::format("{}{}/{}", kMissedIdsPrefix, owner_of(id), checksum(sha256(id)) % kLists)),
         item_(to_hex(sha256(id).substr(0, 8)) + " ") {}
 
   bool has_it() const { return is_in(read()); }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/etcd/keys.hpp"
+#include "control/jobs/pins.hpp"
 #include "control/jobs/readers.hpp"
 #include "core/api/job_id.hpp"
 #include "core/probe.hpp"
@@ -85,6 +86,13 @@ void merge_pin(pb::Job& shares, const pb::Job& job, const pb::Pin& imported) {
   own.set_until_s(imported.until_s());
   own.set_held(own.held() || imported.held());
   own.set_changed_at_s(std::max(changed_at_s, imported.changed_at_s()));
+}
+
+// Nobody could use or renew an imported pin since its workers last served.
+double end_without_absence_s(pb::Job job, const pb::Pin& pin, double served_at_s) {
+  *job.mutable_pin() = pin;
+  if (served_at_s > 0) control::make_up_for_outage_so_far(job, served_at_s);
+  return job.pin().until_s();
 }
 
 }  // namespace
@@ -212,7 +220,16 @@ void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& 
       (!ours || own->second.pin().changed_at_s() > merged.pin().changed_at_s())) {
     own->second.has_pin() ? void(*merged.mutable_pin() = own->second.pin()) : merged.clear_pin();
   }
-  if (their_last) merge_pin(merged, job, their_last->job.pin());
+  if (their_last) {
+    pb::Pin pin = their_last->job.pin();
+    // The Restorer does the same for the jobs whose endings are new to the cluster.
+    const auto own = table_.find(job.id());
+    const StoredRecord* common = latest_before(their_last->stamp.revision(), known, job);
+    if (own != table_.end() && control::has_ended(own->second.state()) &&
+        pin.changed_at_s() > (common ? common->job.pin().changed_at_s() : 0))
+      pin.set_until_s(end_without_absence_s(job, pin, inheritance_.served_at_s));
+    merge_pin(merged, job, pin);
+  }
   for (const StoredRecord& record : theirs) {
     const StoredRecord* common = latest_before(record.stamp.revision(), known, job);
     for (const std::string& reader : control::readers_on_record(merged, job)) {

@@ -1,6 +1,7 @@
 #include "node/jobs/lasting_keys.hpp"
 
 #include <algorithm>
+#include <sstream>
 
 #include "core/api/buckets.hpp"
 #include "core/data_format.hpp"
@@ -17,6 +18,29 @@ std::string contents_of(store::Store& store, const store::Holding& block) {
   const auto bytes = store.get(block.id, block.holders);
   if (!bytes) throw Failure(error(Code::unavailable, "the block in {} cannot be read now", block.id.bucket));
   return std::string(unstamped(bytes->view(), block.id.bucket).value());
+}
+
+// Either may be the later: the voters can have gone back, and full disks have taken no copy.
+std::string united(std::string one, std::string other) {
+  if (other.find(one.substr(0, one.find(' '))) != std::string::npos) std::swap(one, other);
+  std::istringstream earlier(other);
+  for (std::string item; earlier >> item;) {
+    if (one.find(item) == std::string::npos) one += item + " ";
+  }
+  return one;
+}
+
+void enter_copies(control::KeyValue& etcd, const std::vector<control::Transaction::Put>& copies) {
+  control::Transaction look, write;
+  for (const auto& copy : copies) look.reads.push_back({control::KeyRange::only(copy.key)});
+  const control::Outcome seen = etcd.commit(look).value();
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    const auto& [key, copied] = copies[i];
+    const std::string own = seen.single(i).value;
+    const std::string value = key.starts_with(kMissedIdsPrefix) ? united(own, copied) : copied;
+    if (value != own) write.puts.push_back({key, value});
+  }
+  if (!write.puts.empty()) etcd.commit(write).value();
 }
 
 }  // namespace
@@ -54,14 +78,14 @@ void restore_lasting_keys(store::Store& store, const control::Inheritance& inher
     const auto rest = std::span(buckets).subspan(round * kKeysPerRound);
     const auto some = rest.first(std::min(kKeysPerRound, std::ssize(rest)));
     const auto found = store.quorum_inventories(some, inheritance.witnesses).value();
-    control::Transaction write;
+    std::vector<control::Transaction::Put> copies;
     for_each_index(std::ssize(some), kKeysAtOnce, [&](Index i) {
       std::string latest;
       for (const store::Holding& block : found[i]) latest = std::max(latest, contents_of(store, block));
       const auto name = parse_bucket_name(some[i]);
-      if (name && latest.size() > kDigits) write.puts.push_back({name->job_id, latest.substr(kDigits)});
+      if (name && latest.size() > kDigits) copies.push_back({name->job_id, latest.substr(kDigits)});
     }).value();
-    inheritance.etcd.commit(write).value();
+    enter_copies(inheritance.etcd, copies);
   }).value();
 }
 

@@ -97,7 +97,6 @@ bool sweep(control::JobTable& table, store::Store& store, control::Membership& m
   using Gaps = control::MatrixTable::Gaps;
   control::MatrixTable& matrices = table.matrices();
   const std::vector<Member> workers = members.workers();
-  const bool may_be_imported = members.history().has_unread_disks();
   const bool all_are_live = std::ranges::all_of(workers, &Member::live);
   // A cluster that lacks workers has enough to do, and parity makes up for them.
   const auto is_in_doubt = [&](const pb::Matrix& record) {
@@ -108,9 +107,9 @@ bool sweep(control::JobTable& table, store::Store& store, control::Membership& m
   if (members.workers().size() != workers.size()) return false;
   bool recorded = true;
   for (const auto& [id, look] : looks) {
-    const Gaps gaps = !look.has_gaps                     ? Gaps::none
-                      : all_are_live && !may_be_imported ? Gaps::on_all_workers
-                                                         : Gaps::on_live_workers;
+    const Gaps gaps = !look.has_gaps ? Gaps::none
+                      : all_are_live ? Gaps::on_all_workers
+                                     : Gaps::on_live_workers;
     recorded &= matrices.record_look(id, look.matrix, gaps, settings);
   }
   for (const auto& [id, matrix] : matrices.list()) {

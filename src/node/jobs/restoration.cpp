@@ -86,7 +86,10 @@ class Restorer {
     }
     std::vector<std::string> imported;
     for (const pb::Job& job : jobs_) {
-      if (!inheritance_.imports.empty() && !listed_.contains(job.id())) imported.push_back(job.id());
+      const auto own = listed_.find(job.id());
+      const bool is_new = own == listed_.end() ||
+                          (control::has_ended(job.state()) && !control::has_ended(own->second.state()));
+      if (!inheritance_.imports.empty() && is_new) imported.push_back(job.id());
     }
     table_.restore_all(std::move(jobs_)).value();
     amend({set_readers_.begin(), set_readers_.end()});

@@ -11,10 +11,12 @@
 #include "job/coordinator/record/paused_jobs.hpp"
 #include "job/held/held_solves.hpp"
 #include "net/paths/speed_watch.hpp"
+#include "node/jobs/import_leftovers.hpp"
 #include "node/jobs/lost_records.hpp"
 #include "node/jobs/matrix_keeper.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/jobs/upload_expiry.hpp"
+#include "node/worker/drain_mark.hpp"
 #include "scheduler/schedule.hpp"
 
 namespace farsolve::node {
@@ -100,7 +102,9 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
         seams.runtime, seams.rpc, *seams.router, members_, disk_.gauge(), supervisors_near(config_),
         [this](const Troubles& troubles) { members_.set_troubles(troubles); });
   }
-  store_.keep_room(promised_room(table_, members_, config_.settings));
+  // The store owns the service, so that it lasts for as long as writes are taken.
+  store_.keep_room([room = promised_room(table_, members_, config_.settings),
+                    service = unmark_on_writes(seams.rpc, seams.etcd, config_.name)] { return room(); });
   store_.open().value();
   // First of all for a scanner that heard of this start while the store could not answer it yet.
   scope_.spawn([this] {
@@ -112,8 +116,18 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
                                               config_.settings);
     });
   };
-  const auto retention = [this](const std::string& bucket, Retention confirm_from) {
-    return control::retention_of(bucket, grouped_reads_, config_.settings, confirm_from);
+  const auto joined = std::make_shared<std::pair<control::Ballot, double>>();
+  const auto retention = [this, joined](const std::string& bucket, Retention confirm_from) {
+    return capture([&] {
+      const Retention asked =
+          control::retention_of(bucket, grouped_reads_, config_.settings, confirm_from).value();
+      auto& [generation, since_s] = *joined;
+      if (std::exchange(generation, members_.generation()) != members_.generation())
+        since_s = this_runtime().cluster_time_s();
+      const bool may_be_needed = asked == Retention::drop && members_.history().has_unread_disks() &&
+                                 may_serve_an_import(bucket, since_s, table_, config_.settings);
+      return may_be_needed ? Retention::cache : asked;
+    });
   };
   store_.maintain(retention, record_eviction);
   solver_.emplace(services());

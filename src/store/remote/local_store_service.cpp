@@ -21,8 +21,8 @@ constexpr Seconds kReadIsShared{1};
 
 }  // namespace
 
-LocalStoreService::LocalStoreService(Rpc& rpc, LocalStore& local_store)
-    : rpc_(rpc), local_store_(local_store) {
+LocalStoreService::LocalStoreService(Rpc& rpc, LocalStore& local_store, std::function<void()> on_write)
+    : rpc_(rpc), local_store_(local_store), on_write_(std::move(on_write)) {
   services_ = {
       rpc.serve<pb::StoreWrite, pb::StoreWritten>([this](const pb::StoreWrite& request, Buffer bytes) {
         return With<pb::StoreWritten>{write(request, std::move(bytes))};
@@ -115,10 +115,11 @@ void LocalStoreService::check_and_write(const std::vector<LoadedPiece>& pieces, 
     probe("store.damaged_in_transit");
     throw Failure(error(Code::unavailable, "a piece of {} was damaged on its way", describe(piece.block)));
   }
-  if (pieces.size() == 1) return offer_and_write(pieces[0], terms);
+  if (pieces.size() == 1) return offer_and_write(pieces[0], terms), on_write_();
   for_each_index(std::ssize(pieces), kMostFragmentsAtOnce, [&](Index i) {
     offer_and_write(pieces[i], terms);
   }).value();
+  on_write_();
 }
 
 void LocalStoreService::offer_and_write(const LoadedPiece& loaded, LocalStore::Terms terms) {

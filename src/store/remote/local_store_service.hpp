@@ -10,7 +10,9 @@ inline constexpr int kMostFragmentsAtOnce = 64;
 // Serves this worker's local store to the others.
 class LocalStoreService {
  public:
-  LocalStoreService(Rpc& rpc, LocalStore& local_store);
+  // `on_write` comes between a write and its confirmation. It may wait, and throw Failure.
+  LocalStoreService(
+      Rpc& rpc, LocalStore& local_store, std::function<void()> on_write = [] {});
 
  private:
   pb::StoreWritten write(const pb::StoreWrite& request, Buffer bytes);
@@ -28,6 +30,7 @@ class LocalStoreService {
 
   Rpc& rpc_;
   LocalStore& local_store_;
+  const std::function<void()> on_write_;
   std::multimap<BlockId, Buffer> arriving_;  // whole copies, until they are on the disk
   Signal arrived_;
   Bytes waiting_for_disk_ = 0;

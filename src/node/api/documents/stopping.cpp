@@ -9,6 +9,7 @@
 #include "farsolve/store.pb.h"
 #include "node/jobs/matrix_keeper.hpp"
 #include "node/uploads/piece_keeper.hpp"
+#include "node/worker/drain_mark.hpp"
 #include "store/coding/plan.hpp"
 
 namespace farsolve::node {
@@ -232,10 +233,6 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   return objection.empty() ? objection_of_jobs(worker.services().jobs) : objection;
 }
 
-bool has_handed_over(const std::string& name, control::KeyValue& etcd) {
-  return !etcd.commit({.reads = {{control::KeyRange::only(handover_key(name))}}})->single(0).value.empty();
-}
-
 Drains state_of_drains(Worker& worker, const store::Protection& protection) {
   std::vector<Member> leaving = worker.members().workers();
   const bool some_are_down = std::erase_if(leaving, [](const Member& member) { return !member.live; }) > 0;
@@ -249,12 +246,18 @@ Drains state_of_drains(Worker& worker, const store::Protection& protection) {
                               protection.unreadable)
                 : objection_of_store(0, true, protection)};
   }
+  if (const Status quorum = worker.members().quorum().check(); !quorum) return {{}, quorum.error().message};
+  std::vector<control::Entry> marks(leaving.size());
+  const Status begun = for_each_index(std::ssize(leaving), kPingsAtOnce, [&](Index i) {
+    marks[i] = begin_check_of_drain(leaving[i].name, worker.etcd());
+  });
+  if (!begun) return {{}, begun.error().message};
   Drains drains{{}, objection_of_pieces(leaving, worker.services().rpc)};
   if (drains.obstacle.empty()) drains.drained = worker.store().drained_workers(&drains.obstacle);
   const Status noted = for_each_index(std::ssize(leaving), kPingsAtOnce, [&](Index i) {
     const std::string& name = leaving[i].name;
-    if (std::ranges::binary_search(drains.drained, name) && !has_handed_over(name, worker.etcd()))
-      worker.etcd().commit({.puts = {{handover_key(name), "done"}}}).value();
+    if (std::ranges::binary_search(drains.drained, name) && !mark_as_drained(marks[i], worker.etcd()))
+      std::erase(drains.drained, name);
   });
   if (!noted) return {{}, noted.error().message};
   if (drains.obstacle.empty()) drains.obstacle = "the store still needs it";

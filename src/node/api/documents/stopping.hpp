@@ -23,9 +23,6 @@ struct Drains {
   std::string obstacle;  // to the other draining workers
 };
 Drains state_of_drains(Worker& worker, const store::Protection& protection);
-// In etcd, not empty from when that worker was found drained until it may take data again.
-inline std::string handover_key(const std::string& name) { return "handover/" + name; }
-bool has_handed_over(const std::string& name, control::KeyValue& etcd);
 
 // Empty only if all that is stored is known to be readable without the workers that are down. Throws Failure.
 std::string objection_to_forgetting_the_down(Worker& worker);

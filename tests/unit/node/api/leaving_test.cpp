@@ -358,6 +358,18 @@ TEST_F(LeavingWithACachedMatrix, ByRemovalTakesForce) {
   });
 }
 
+TEST_F(LeavingWithACachedMatrix, ThatAForcedRecoveryHasLostTakesNoForce) {
+  run([&] {
+    cache_one_copy();
+    take_down({"a2", "b2", "c2", "d2"});
+    cluster.etcd.rebuild(), sleep_for(Seconds(60));
+    send("POST", "/v1/recovery?force=true"), sleep_for(Seconds(120));
+    ASSERT_LT(parts().size(), system.parts.size());
+    take_down({"d1"});
+    EXPECT_EQ(refusal_of("DELETE", "/v1/workers/d1"), "");
+  });
+}
+
 TEST_F(Leaving, ForNewDisksInTurnLosesNoRowsOfAnOpenUpload) {
   run([&] {
     const System system("job", 640, 1);
@@ -410,6 +422,44 @@ TEST_F(Leaving, ByRecoverLeavesNeitherOneSiteNorTwoUnevenOnes) {
     for (const char* name : {"b1", "b2"}) cluster.world.node(name).restart();
     sleep_for(Seconds(20));
     send("POST", "/v1/recovery?without=c1,c2,d1,d2");
+  });
+}
+
+class LeavingSitesOfOne : public Leaving {
+ protected:
+  LeavingSitesOfOne() : Leaving(1) {}
+
+  void drain_half() {
+    for (const std::string name : {"c1", "d1"}) send("POST", "/v1/workers/" + name + "/drain");
+    for (const std::string name : {"c1", "d1"}) ASSERT_TRUE(comes_to_be(name, "drained"));
+  }
+
+  void solve() {
+    const System system("job", 64, 1);
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    cluster.result("a1", "job").value();
+  }
+};
+
+TEST_F(LeavingSitesOfOne, ByRemovalOfADrainedHalfNeedsNoForce) {
+  run([&] {
+    drain_half(), solve();
+    cluster.world.node("c1").crash(), cluster.world.node("c1").restart(), sleep_for(Seconds(30));
+    take_down({"c1", "d1"});
+    for (const std::string name : {"c1", "d1"}) EXPECT_EQ(refusal_of("DELETE", "/v1/workers/" + name), "");
+  });
+}
+
+TEST_F(LeavingSitesOfOne, ByRemovalTakesForceIfTheStoreHasNeededTheDrainedWorkerSince) {
+  run([&] {
+    drain_half(), take_down({"b1"}), solve(), take_down({"c1"});
+    ASSERT_THAT(refusal_of("DELETE", "/v1/workers/c1"), HasSubstr("--force"));
+    for (const char* name : {"b1", "c1"}) cluster.world.node(name).restart();
+    for (const char* name : {"c1", "d1"}) ASSERT_TRUE(comes_to_be(name, "drained"));
+    take_down({"c1", "d1"});
+    EXPECT_EQ(refusal_of("DELETE", "/v1/workers/c1"), "");
+    EXPECT_TRUE(cluster.result("a1", "job"));
   });
 }
 

@@ -1,5 +1,8 @@
 // Requests that name only an id, where that has come to stand for another job.
 
+#include <gtest/gtest-spi.h>
+
+#include "control/jobs/job_record.hpp"
 #include "control/jobs/provisional.hpp"
 #include "tests/unit/node/api/operated_cluster.hpp"
 
@@ -26,6 +29,13 @@ class MeantJob : public OperatedCluster {
     const pb::Job job = cluster.commit("a1", system).value();
     cluster.result("a1", job.id()).value();
     return job;
+  }
+
+  void fill(bool is_full) {
+    for (const auto& [name, api] : apis) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_taken_by_others(is_full ? drive.space().total : 0);
+    }
   }
 
   void commit_on_one_copy(System system, bool loses_it) {
@@ -67,6 +77,49 @@ TEST_F(MeantJob, ALateCopyThatOutlivesTheVotersEndsNoLaterJob) {
     for (const char* id : {"job", "other"}) cluster.upload("a1", System(id, 20, 1)).value();
     EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::conflict);
     EXPECT_FALSE(refusal_of("DELETE", "/v1/jobs/other"));
+  });
+}
+
+TEST_F(MeantJob, ALateCopyFromFullDisksEndsNoJobAfterARecoveryWithTheVoters) {
+  run([&] {
+    const auto list_of = [](const std::string& id) { return checksum(sha256(id)) % 512; };
+    std::string earlier = "earlier";
+    for (int i = 0; list_of(earlier) != list_of("job"); ++i) earlier = fmt::format("earlier{}", i);
+    EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/" + earlier), Code::not_found);
+    fill(true);
+    EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::not_found);
+    fill(false), cluster.etcd.roll_back(cluster.etcd.snapshot()), sleep_for(Seconds(120));
+    for (const std::string& id : {earlier, std::string("job")}) {
+      cluster.upload("a1", System(id, 20, 1)).value();
+      EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/" + id), Code::conflict) << id;
+    }
+  });
+}
+
+// A known issue: the note of it, like that which binds a committed id, needs room in the store.
+TEST_F(MeantJob, IsExpectedToFailToKnowALateCopyFromFullDisksOnceTheVotersAreLost) {
+  run([&] {
+    fill(true);
+    EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::not_found);
+    fill(false), cluster.etcd.rebuild(), sleep_for(Seconds(120));
+    cluster.upload("a1", System("job", 20, 1)).value();
+    const std::optional<Code> refusal = refusal_of("DELETE", "/v1/jobs/job");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, Code::conflict), "refusal");
+  });
+}
+
+TEST_F(MeantJob, AnIdThatHadOtherInputInAnEarlierReleaseGivesItsResultOnlyToWhoeverNamesOne) {
+  run([&] {
+    const pb::Job job = solve(System("taken", 64, 2));
+    const auto note_former = [&](const Digest& input) {
+      const std::string key = control::former_inputs_prefix("taken") + to_hex(input);
+      cluster.at("a1", [&](Worker& worker) { return worker.etcd().commit({.puts = {{key, ""}}}); }).value();
+    };
+    note_former(job.input_digest());
+    EXPECT_FALSE(refusal_of("GET", "/v1/jobs/taken/result"));
+    note_former(sha256("other numbers"));
+    EXPECT_EQ(refusal_of("GET", "/v1/jobs/taken/result"), Code::conflict);
+    EXPECT_FALSE(refusal_of("GET", "/v1/jobs/taken/result?input=" + to_hex(job.input_digest())));
   });
 }
 

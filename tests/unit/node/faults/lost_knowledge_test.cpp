@@ -310,6 +310,18 @@ TEST_P(LostKnowledge, AnOutageThatLosesEveryVoterDoesNotCountAgainstAPin) {
   });
 }
 
+TEST_P(LostKnowledge, AnOutageDoesNotCountAgainstARenewalThatAnImportBrings) {
+  cluster.run([&] {
+    solve("dam", 1, 300), sleep_for(kUntilAllIsQuiet), leave_the_few_behind();
+    renew_pin("dam", 700);
+    sleep_for(Seconds(100)), stop(most), sleep_for(Seconds(1200));
+    go_on_with_the_few(), sleep_for(Seconds(60)), import(most), sleep_for(Seconds(400));
+    EXPECT_TRUE(tenure("dam").pinned);
+    sleep_for(Seconds(400));
+    EXPECT_FALSE(tenure("dam").pinned);
+  });
+}
+
 TEST_P(LostKnowledge, AnImportKeepsThePinsThatItsWorkersRenewed) {
   cluster.run([&] {
     solve("common", 1, 600);

@@ -75,6 +75,19 @@ TEST_P(ReturningWorkers, OfWhichOneIsDrainingDoWithoutAMinority) {
   });
 }
 
+// A known issue: their disks are the same as if they had been removed since.
+TEST_P(ReturningWorkers, IsExpectedToFailToDoWithoutAMinorityIfAllTheRestAreDraining) {
+  cluster.run([&] {
+    solve("dam", 1);
+    for (const std::string& name : most)
+      ask([&](Worker& worker) { return worker.members().set_draining(name, true); }).value();
+    sleep_for(kUntilAllIsQuiet), stop(all), cluster.etcd.roll_back(empty), start(most),
+        sleep_for(kTimeToCollect);
+    const bool serves = cluster.once_at("a2", [](Worker& worker) { return worker.table().get("dam"); }).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
+  });
+}
+
 TEST_P(ReturningWorkers, ThatRemovedOnesHaveLeftOutBringTheirJobsWithNoOperator) {
   cluster.run([&] {
     const std::string x = start_removed_workers_first(), other_x = solve("other", 2);
@@ -183,6 +196,24 @@ TEST_P(ReturningWorkers, BringBackACacheThatWasLostWithThem) {
     import(most), sleep_for(kTimeToCollect);
     ASSERT_TRUE(is_stored("later"));
     expect_close(solve_load_case("wind", "later", 1), x);
+  });
+}
+
+TEST_P(ReturningWorkers, FindThePartsThatTheSurvivorsHeldOfAJobThatThoseDidNotKnow) {
+  cluster.run([&] {
+    System system("dam", 24, 1);
+    system.submission.options.set_keep_s(kWeekS);
+    cluster.upload(via, system).value();
+    const auto buckets = [&] {
+      return ask([](Worker& worker) { return worker.store().buckets(bucket_name("matrix", "dam")); }).value();
+    };
+    sleep_for(kUntilAllIsQuiet), leave_the_few_behind();
+    cluster.commit(via, system).value();
+    const std::string x = x_of("dam");
+    go_on_with_the_few(), sleep_for(kTimeToCollect);
+    EXPECT_EQ(buckets().size(), 1);
+    import(most);
+    expect_close(solve_load_case("wind", "dam", 1), x);
   });
 }
 
