@@ -9,7 +9,7 @@ Found by an independent check of the operator's tools.
 **Fix.** They wait in memory, where reads and handovers find them. The write is repeated every five seconds, and the copy is then sent again.
 A check of that fix lost an entry to a rolling restart. So a keeper holds what its disk refuses too, and a worker that stops passes on what waits.
 
-**Test.** `AuditHandover.HasTheEntriesThatFullDisksHadNoRoomFor`.
+**Test.** `AuditOnFullDisks.LosesNoEntry`.
 
 **Cost.** Up to 512 KiB of memory for each ring, while the disk is full.
 

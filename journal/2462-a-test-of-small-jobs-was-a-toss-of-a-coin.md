@@ -15,6 +15,6 @@ Found by the whole suite.
 
 We first tried to change the system: the dispatcher gave up a poll that was under way when a job arrived. That only dealt the delays anew, with 1.032 s for another job, and was undone.
 
-**Test.** `SmallJob.OneTakesUnderASecond`.
+**Test.** `SmallJob.UsuallyTakesUnderASecond`. An independent reading found it stricter on a general slowdown and laxer on a single job. So fewer than 160 may now take a second.
 
 **Cost.** The test takes 96 times as long.

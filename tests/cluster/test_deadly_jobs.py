@@ -114,7 +114,7 @@ def test_a_full_worker_starts_again_when_the_kernel_takes_its_decoy(new_cluster:
     holds.hold("greedy", 0)
     assert commit(cluster, "greedy", "14500 real", method="dense", precision="fp64").status == 200
     cluster.watch("greedy", lambda job: job.get("phase") == "factoring", timeout_s=300)
-    wait_until(lambda: any(anonymous_mb(worker.pid) > 700 / 2 for worker in workers), "a full worker", 300)
+    wait_until(lambda: any(anonymous_mb(worker.pid) > 370 for worker in workers), "a full worker", 300)
     victim = max(workers, key=lambda worker: anonymous_mb(worker.pid))
     (decoy,) = decoys_of(cluster, victim)
     assert Path(f"/proc/{decoy}/oom_score_adj").read_text() == "1000\n"

@@ -247,7 +247,7 @@ def test_a_cut_among_typed_numbers_is_refused(loads_in):
 def test_the_heading_of_pandas_over_whole_parameters_is_none_of_them(cluster, loads_in):
     Path("data").write_text("6 real")
     assert cluster.run("sweep", model=WAYWARD, data="data", parameters=saved("0\n1\n2\n"), group=new_id(),
-                       output="out").code != 0
+                       output="out").code not in (0, 3)
 
 
 @SAME_BYTES

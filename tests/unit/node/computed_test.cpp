@@ -293,6 +293,7 @@ TEST_F(Computed, IsExpectedToFailToNoticeAChangedRowOnceTheSolvedJobIsDeleted) {
     cluster.world.conditions().work_time = Seconds(0.001);
     state = ending("case").state();
   });
+  EXPECT_EQ(state, pb::SOLVED);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, pb::FAILED), "state");
 }
 

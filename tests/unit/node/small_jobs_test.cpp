@@ -62,9 +62,10 @@ struct SmallJobCluster {
 class SmallJobs : public testing::Test, public SmallJobCluster {};
 
 // A seed's links and timers move one job by a tenth of a second, and the mean of all by a few thousandths.
-TEST(SmallJob, OneTakesUnderASecond) {
+TEST(SmallJob, UsuallyTakesUnderASecond) {
   constexpr std::uint64_t kSeeds = 96;
   std::map<std::string, double> mean_s;
+  Index slow = 0;
   for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
     SmallJobCluster each(seed);
     each.cluster.run([&] {
@@ -74,11 +75,12 @@ TEST(SmallJob, OneTakesUnderASecond) {
         EXPECT_EQ(each.solve(via, system).state(), pb::SOLVED);
         const double took_s = Seconds(now() - began).count();
         EXPECT_LT(took_s, 1.25) << via << " in seed " << seed;
-        mean_s[via] += took_s / kSeeds;
+        mean_s[via] += took_s / kSeeds, slow += took_s >= 1;
         each.expect_right(system, system);
       }
     });
   }
+  EXPECT_LT(slow, 160);
   double mean_of_all_s = 0;
   for (const auto& [via, each_s] : mean_s) {
     EXPECT_LT(each_s, 0.97) << via;

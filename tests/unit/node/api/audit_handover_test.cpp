@@ -115,7 +115,10 @@ TEST_F(AuditHandover, OnFullDisksHoldsUpADrainButNoRestart) {
   });
 }
 
-TEST_F(AuditHandover, HasTheEntriesThatFullDisksHadNoRoomFor) {
+class AuditOnFullDisks : public AuditHandover, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ItsWorkerStops, AuditOnFullDisks, testing::Bool());
+
+TEST_P(AuditOnFullDisks, LosesNoEntry) {
   run([&] {
     const auto fill = [&](Bytes taken) {
       for (const auto& [name, api] : apis) cluster.world.node(name).drive().set_taken_by_others(taken);
@@ -127,10 +130,12 @@ TEST_F(AuditHandover, HasTheEntriesThatFullDisksHadNoRoomFor) {
     std::ignore = capture([&] { send("DELETE", "/v1/users/nobody", "a2"); });
     sleep_for(Seconds(5));
     EXPECT_TRUE(is_logged());
-    cluster.at("a2", [&](Worker&) { return apis.at("a2")->settle_logs(), Status(); }).value();
-    cluster.world.node("a2").crash();
+    if (GetParam()) {
+      cluster.at("a2", [&](Worker&) { return apis.at("a2")->settle_logs(), Status(); }).value();
+      cluster.world.node("a2").crash();
+    }
     fill(0);
-    cluster.world.node("a2").restart();
+    if (GetParam()) cluster.world.node("a2").restart();
     sleep_for(Seconds(30));
     replace_disk("a2");
     sleep_for(Seconds(15));
