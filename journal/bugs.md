@@ -552,3 +552,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2574 [Senders of one job waited for each other's round trips](2574-senders-waited-for-each-others-round-trips.md)
 - 2575 [A cache that had room got no parity](2575-a-cache-that-had-room-got-no-parity.md)
 - 2576 [The all-clear leaves out caches](2576-the-all-clear-leaves-out-caches.md)
+- 2464 [A test flipped a pointer beside the panels](2464-a-test-flipped-a-pointer-beside-the-panels.md)

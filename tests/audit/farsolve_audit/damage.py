@@ -81,7 +81,8 @@ def corrupt_copies_in_memory(nodes: list[Node], originals: list[bytes], draw: ra
                 found = np.frombuffer(os.pread(memory.fileno(), PAGE_BYTES, page), "u8")
                 places = np.flatnonzero(words[np.searchsorted(words, found) % len(words)] == found)
                 if len(np.unique(found[places])) > 0.9 * len(found):
-                    for place in draw.sample(places.tolist(), 16):
+                    # A zero is among any bytes, and may be a null pointer that lies beside them.
+                    for place in draw.sample(places[found[places] != 0].tolist(), 16):
                         _flip(memory.fileno(), page + 8 * place + 3, 6)
                     flipped += 1
     return flipped
