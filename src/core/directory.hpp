@@ -27,6 +27,7 @@ struct Member {
   bool shares_core_with_voter = false;
   // Equal for workers that are expected to run a model's program alike. Zero if it can run none.
   std::uint64_t processor = 0;
+  Bytes model_memory = 0;  // the most that it lets a model's process have
 };
 
 // The voters of a large cluster need most of a core each, and come first. A worker on that core would hold up
