@@ -247,6 +247,24 @@ def test_a_client_that_sleeps_while_its_input_is_lost_keeps_its_id_against_other
         assert np.array_equal(np.load(cluster.config.with_name("x.npy")), np.load(system.x))
 
 
+def test_a_commit_that_waits_for_lost_rows_recognises_its_input_from_another_client(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300}), example("dam", N)
+    hold("job", HELD_AT)
+    *senders, commit = staying(cluster, system)
+    await_window(cluster, "job")
+    for sender in senders:
+        sender.kill()
+    wipe_all_copies(cluster, system)
+    cluster.watch("job", lambda job: job["state"] == "uploading")
+    commit.process.send_signal(signal.SIGSTOP)
+    try:
+        cluster.solve(system, id="job", **SLOWLY)
+    finally:
+        commit.process.send_signal(signal.SIGCONT)
+    commit.wait().checked()
+
+
 def test_senders_that_stay_learn_that_a_job_was_acknowledged_with_other_rows(new_cluster: NewCluster,
                                                                              example: Example) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)

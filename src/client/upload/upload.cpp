@@ -240,6 +240,7 @@ Json await_acknowledgement(Failover& cluster, const Submission& submission, Json
 // What a submission remembers from one try to the next.
 struct Tries {
   Json input;                // of its first commit
+  Json assembled;            // the matrix that this commit named, if senders had put it together
   bool has_aborted = false;  // a chosen run's upload that held two matrices
   bool has_seen_it_uploading = false;
 };
@@ -364,13 +365,19 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
       }
     }
     const auto job = capture([&] {
-      const Json matrix = send_and_assemble(uploader, submission, parts);
+      Json matrix = send_and_assemble(uploader, submission, parts);
+      // Another client may have sent what was lost, in a run of its own.
+      if (!tries.assembled.is_null() && !matrix.contains("matrix_parts") &&
+          status(cluster, submission.id)->at("takes_parts") == false)
+        matrix = tries.assembled;
       Json document = commit_document(submission, matrix_dtype, !scales.empty(), parts);
       document.update(matrix);
       if (submission.matrix) submission.matrix->check_unchanged();
       if (submission.patch) submission.patch->check_unchanged();
       submission.rhs->check_unchanged();
-      return see_through(cluster, submission, uploader.commit(document).value(), observer, tries);
+      const Json committed = uploader.commit(document).value();
+      if (matrix.contains("assembled")) tries.assembled = matrix;
+      return see_through(cluster, submission, committed, observer, tries);
     });
     if (job) return job;
     const Code code = job.error().code;
@@ -420,16 +427,16 @@ Result<Json> submit(Failover& cluster, const Submission& given, const UploadObse
     std::string missing;
     bool saw_fault = false;  // which may hold up a sender, since the gaps last changed
     for (Instant changed_at;; std::this_thread::sleep_for(kTimeToSend)) {
+      const Instant asked_at = std::chrono::steady_clock::now();
       const auto job = submit_once(cluster, submission, observer, tries);
       if (job && has_rows_at_stake && is_chosen_run(submission.run) && !tries.has_seen_it_uploading)
         throw Failure(committed_earlier(submission.id));
       if (job || job.error().code != Code::incomplete || !has_senders_that_stay(cluster, submission))
         return job.value();
-      const Instant now = std::chrono::steady_clock::now();
       if (std::exchange(missing, job.error().message) != job.error().message)
-        changed_at = now, saw_fault = false;
+        changed_at = std::chrono::steady_clock::now(), saw_fault = false;
       saw_fault = saw_fault || has_node_down(cluster);
-      if (now - changed_at > kTimeoutWithSenders)
+      if (asked_at - changed_at > kTimeoutWithSenders)  // the reply is old if this process was suspended
         throw Failure({saw_fault ? Code::unavailable : Code::incomplete, missing});
       observer.on_waiting("the senders of some rows have yet to send them");
     }
