@@ -45,10 +45,18 @@ class Numbering {
     if (std::ranges::adjacent_find(numbers_, std::greater_equal()) == numbers_.end()) return true;
     std::vector<double> sorted = numbers_;
     std::ranges::sort(sorted);
-    return is_count(sorted);
+    return is_count(sorted) || (are_issued_once(sorted) && !std::ranges::is_sorted(numbers_, std::greater()));
   }
 
  private:
+  // So many loads in so narrow a range would repeat, in all but one table of a thousand.
+  static bool are_issued_once(const std::vector<double>& sorted) {
+    constexpr double kRepeatsDue = 7;
+    const double count = double(sorted.size()), pairs = count * (count - 1) / 2;
+    return std::ranges::adjacent_find(sorted) == sorted.end() &&
+           pairs > kRepeatsDue * (sorted.back() - sorted.front() + 1);
+  }
+
   static bool is_count(const std::vector<double>& numbers) {
     const auto skips = [](double one, double next) { return next != one + 1; };
     return numbers.front() <= 1 && std::ranges::adjacent_find(numbers, skips) == numbers.end();

@@ -106,6 +106,18 @@ TEST(Tables, TheNumbersOfRowsAreNeverALoadCase) {
   EXPECT_THAT(read(",node,f\n0,101,0.5\n1,105,2\n2,106,3\n"), HasSubstr("columns=3-3"));
 }
 
+TEST(Tables, TheNumbersOfNodesMayHaveGapsAndComeInAnyOrder) {
+  const auto beside_loads = [](const std::function<int(int)>& first) {
+    std::string text;
+    for (int row = 0; row < 300; ++row) text += std::to_string(first(row)) + " 0.5\n";
+    return read(text);
+  };
+  EXPECT_THAT(beside_loads([](int row) { return 100'000 + row * 389 % 1009; }), HasSubstr("columns=2-2"));
+  EXPECT_THAT(beside_loads([](int row) { return row * 389 % 101; }), testing::StartsWith("0 0.5; 86 0.5"));
+  EXPECT_THAT(beside_loads([](int row) { return row * 38'903 % 100'003; }), testing::StartsWith("0 0.5; 38903 0.5"));
+  EXPECT_THAT(beside_loads([](int row) { return 3000 - 10 * row; }), testing::StartsWith("3000 0.5; 2990 0.5"));
+}
+
 TEST(Tables, NumbersAreNotTakenForLabels) {
   EXPECT_THAT(read(",Loads\n100,0.5\n200,2\n300,3\n"), HasSubstr("columns=1-2 to keep"));
   EXPECT_EQ(read(",0\n,0.5\n", "columns=2"), "0; 0.5");
