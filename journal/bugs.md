@@ -555,3 +555,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2464 [A test flipped a pointer beside the panels](2464-a-test-flipped-a-pointer-beside-the-panels.md)
 - 2750 [A commit disowned its input once another client had sent it](2750-a-commit-disowned-its-input-once-another-client-had-sent-it.md)
 - 2751 [Node numbers out of order became a load case](2751-node-numbers-out-of-order-became-a-load-case.md)
+- 3000 [Sound links were shown as silent](3000-sound-links-were-shown-as-silent.md)

@@ -79,8 +79,10 @@ Examiner::Examiner(job::Services services, wire::Facts facts)
       services.rpc.serve<wire::Ping, wire::Pong>([](const auto&, Buffer) { return With<wire::Pong>(); }));
   registrations_.push_back(services.rpc.serve<wire::GetFacts, wire::Facts>(
       [this](const auto&, Buffer) { return With<wire::Facts>{present_facts()}; }));
+  // Pings disturb nothing, and must not wait for those that go to a dead link.
+  registrations_.push_back(services.rpc.serve<wire::TimeRoundTrips, wire::RoundTrips>(
+      [this](const auto& request, Buffer) { return With{time_round_trips(request)}; }));
   serve(&Examiner::time_kernels);
-  serve(&Examiner::time_round_trips);
   serve(&Examiner::time_transfers);
   serve(&Examiner::time_puts);
   serve(&Examiner::time_disk);

@@ -98,8 +98,12 @@ pb::Resources ResourceMeter::poll_workers() {
   for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
     const Member& worker = workers[i];
     if (!worker.live) return;
-    const auto reply = rpc_.call<pb::WorkerResources>(
-        worker.address, pb::AskWorkerResources(), kTimeoutWithWorker + first_contact(std::ssize(workers)));
+    const auto ask = [&] {
+      return rpc_.call<pb::WorkerResources>(worker.address, pb::AskWorkerResources(),
+                                            kTimeoutWithWorker + first_contact(std::ssize(workers)));
+    };
+    auto reply = ask();
+    if (!reply) reply = ask();  // or one late answer of a site's only worker would make all its links silent
     if (!reply) return;
     (*all.mutable_resident_bytes())[worker.name] = reply->message.resident_bytes();
     if (const Member*& prober = probers[worker.site]; !prober || worker.name < prober->name) prober = &worker;

@@ -134,5 +134,52 @@ TEST(ResourceMeter, CallsNoLinkSilentForOneLateAnswer) {
   EXPECT_EQ(links, 12);
 }
 
+// How many links the coordinator shows as answering, if it looks half a second after `trouble` has begun.
+Index answering_links(
+    const std::function<void(world::World&, const std::vector<std::string>& others)>& trouble) {
+  Cluster cluster(1, 1);
+  Index links = 0;
+  std::vector<std::string> others;
+  const auto measure = [&](Worker& worker) -> Status {
+    const job::Services services = worker.services();
+    ResourceMeter meter(services.runtime, services.rpc, worker.members());
+    const diagnostics::Examiner examiner(services, {});
+    if (!worker.members().is_coordinator()) others.push_back(worker.members().self().name);
+    sleep_for(Seconds(1.5));
+    if (worker.members().is_coordinator()) {
+      pb::Resources shown;
+      while ((shown = meter.resources()).links().empty()) sleep_for(Seconds(0.1));
+      for (const pb::Resources::Link& link : shown.links()) links += link.round_trip_s() > 0;
+    }
+    sleep_for(Seconds(15));
+    return {};
+  };
+  const auto run_meter = [&](Index i) {
+    cluster.once_at(fmt::format("{}1", char('a' + i)), measure).value();
+  };
+  cluster.run([&] {
+    sleep_for(Seconds(5));
+    side_by_side([&] { for_each_index(4, 4, run_meter).value(); },
+                 [&] { sleep_for(Seconds(1)), trouble(cluster.world, others); });
+  });
+  return links;
+}
+
+TEST(ResourceMeter, CallsNoLinkSilentForAWorkerThatPausesBriefly) {
+  const auto pause = [](world::World& world, const std::vector<std::string>& others) {
+    world.node(others[0]).pause();
+    sleep_for(Seconds(2.7));
+    world.node(others[0]).resume();
+  };
+  EXPECT_EQ(answering_links(pause), 12);
+}
+
+TEST(ResourceMeter, CallsOnlyTheLinkSilentThatIsCut) {
+  const auto cut = [](world::World& world, const std::vector<std::string>& others) {
+    world.partition({others[0]}, {others[1]});
+  };
+  EXPECT_EQ(answering_links(cut), 10);
+}
+
 }  // namespace
 }  // namespace farsolve::node
