@@ -556,3 +556,5 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2750 [A commit disowned its input once another client had sent it](2750-a-commit-disowned-its-input-once-another-client-had-sent-it.md)
 - 2751 [Node numbers out of order became a load case](2751-node-numbers-out-of-order-became-a-load-case.md)
 - 3000 [Sound links were shown as silent](3000-sound-links-were-shown-as-silent.md)
+- 2752 [A load case wrote x over the scales that it inherits](2752-a-load-case-wrote-x-over-the-scales-that-it-inherits.md)
+- 2753 [A model without loads could not be factored with scales](2753-a-model-without-loads-could-not-be-factored-with-scales.md)

@@ -24,6 +24,7 @@ void factor(Invocation& invocation, SubmitOptions options) {
         "give A.npy, or --model PROGRAM, or --example NAME and --n N, or the --run that has uploaded the "
         "rows");
   options.keep = client::keep_for_factors(options.keep, client::kKeepNamed);
+  options.only_factors = true;
   const auto a = open_matrix(options);
   const auto model =
       options.model ? std::make_unique<client::ModelFile>(*options.model, options.data) : nullptr;

@@ -35,7 +35,7 @@ void result(Invocation& invocation, const Options& options) {
                         options.id, job.at("state").get<std::string>()));
   }
   if (job.at("state") == "solved") {
-    check_is_no_input_of(*cluster, job, output.file().name());
+    check_is_no_input_of(*cluster, job, output.file().name(), Inputs::scales_and_b);
     write_result(*cluster, job, output).value();
   }
   report_ending(invocation, job);

@@ -39,7 +39,8 @@ bool is_b_of(const Json& job, const client::RowSource& present, std::span<const 
 
 }  // namespace
 
-void check_is_no_input_of(client::Failover& cluster, const Json& job, const std::string& file) {
+void check_is_no_input_of(client::Failover& cluster, const Json& job, const std::string& file,
+                          Inputs inputs) {
   if (std::error_code missing; !std::filesystem::is_regular_file(file, missing)) return;
   // x outlives them.
   const auto kept =
@@ -48,7 +49,7 @@ void check_is_no_input_of(client::Failover& cluster, const Json& job, const std:
   for (const std::string& reading : readings_of(file, job)) {
     const auto input = capture([&]() -> std::string_view {
       const auto present = client::open_array(reading, client::Wanted::rhs).value();
-      if (is_b_of(job, *present, scales)) return "b";
+      if (inputs == Inputs::scales_and_b && is_b_of(job, *present, scales)) return "b";
       const bool are_scales = !scales.empty() && client::read_scales(*present) == scales &&
                               job.at("result_sha256") != client::digest_of_rows(*present);
       return are_scales ? "the scales" : "";

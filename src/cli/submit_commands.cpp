@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cli/group_commands.hpp"
+#include "cli/job_inputs.hpp"
 #include "cli/report.hpp"
 #include "cli/rhs_shares.hpp"
 #include "cli/session.hpp"
@@ -87,6 +88,8 @@ void solve(Invocation& invocation, const Options& options) {
   for (bool is_known = client::has_ended(queued);; is_known = false) {
     const Json job =
         is_known ? queued : follow(*cluster, queued.at("id"), options.output, queued.at("input_sha256"));
+    if (job.at("state") == "solved" && job.value("scales", false) && !options.scales)
+      check_is_no_input_of(*cluster, job, output.file().name(), Inputs::scales);
     const Status written = job.at("state") == "solved" ? write_result(*cluster, job, output) : Status();
     if (!written && written.error().code == Code::unavailable) continue;
     written.value();

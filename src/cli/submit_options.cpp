@@ -86,7 +86,7 @@ Json acknowledge(client::Failover& cluster, const SubmitOptions& options, const 
   submission.matrix = a, submission.model = model, submission.rhs = b, submission.scales = scales.get();
   submission.rhs_comes_with_rows = a && options.files.empty();
   submission.looks_dense = a && options.method == "auto" && looks_dense(*a);
-  submission.patch = patch_files.patch();
+  submission.patch = patch_files.patch(), submission.only_factors = options.only_factors;
   submission.origin = origin_of(options);
   Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);

@@ -26,6 +26,7 @@ struct SubmitOptions {
   bool transpose = false;
   bool conjugate = false;
   std::string group;
+  bool only_factors = false;
 
   std::optional<std::string> model;
   std::string data;

@@ -125,6 +125,15 @@ def test_result_replaces_neither_the_scales_nor_the_b_that_they_follow(cluster, 
     assert contents(scratch) == before
 
 
+def test_a_load_case_does_not_replace_the_scales_that_it_inherits(cluster):
+    np.save("sizes.npy", 1 + B**2), np.save("x.npy", B)
+    job = cluster.ask("solve", "A.npy", "b.npy", scales="sizes.npy", output="first.npy")["id"]
+    assert cluster.run("solve", "b.npy", matrix_of=job, output="sizes.npy").code == BAD_INPUT
+    assert np.array_equal(np.load("sizes.npy"), 1 + B**2)
+    cluster.ask("solve", "b.npy", matrix_of=job, output="x.npy")
+    assert A @ np.load("x.npy") == pytest.approx(B)
+
+
 def test_steps_in_time_may_take_turns_with_two_files(cluster):
     job = cluster.ask("solve", "A.npy", "b.npy", output="x.npy")["id"]
     cluster.ask("solve", "x.npy", matrix_of=job, output="b.npy")

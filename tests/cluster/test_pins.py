@@ -40,7 +40,7 @@ def test_a_pin_is_renewed_while_the_quota_of_jobs_is_used_up(cluster: Cluster, s
 
 @pytest.mark.usefixtures("configured")
 @pytest.mark.parametrize("kind", ["real", "complex"])
-def test_a_model_that_computes_no_b_is_factored_and_may_be_again(scratch: Path, kind: str) -> None:
+def test_a_model_that_computes_no_b_is_factored_and_may_be_again(cluster: Cluster, scratch: Path, kind: str) -> None:
     (data := scratch / "data").write_text(f"{N} {kind}")
     subprocess.run(f"cc -static -Dfarsolve_model_rhs=unused {ROOT}/tests/models/wayward.c "
                    "$(pkg-config --cflags --libs farsolve-model) -o model", shell=True, check=True,
@@ -48,6 +48,8 @@ def test_a_model_that_computes_no_b_is_factored_and_may_be_again(scratch: Path, 
     model, name = farsolve.Model(scratch / "model", data), new_id()
     for _ in range(2):
         assert np.allclose(farsolve.lu_factor(model, id=name).solve(B), farsolve.solve(model, B))
+    cluster.ask("factor", model=scratch / "model", data=data, id=name)
+    assert np.allclose(farsolve.lu_factor(model, scales=np.ones(N)).solve(B), farsolve.solve(model, B))
     with pytest.raises(farsolve.InvalidInput, match="computes no b"):
         farsolve.solve(model)
     data.write_text(f"{N + 1} {kind}")

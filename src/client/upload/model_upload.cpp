@@ -64,8 +64,11 @@ Index order_if_it_needs_loads(const Error& problem, const Json& job) {
 
 Json submit_model(Failover& cluster, const Submission& given, const UploadObserver& observer) {
   check_options(given);
-  const std::vector<double> scales = check_loads(given);
   Submission submission = given;
+  std::optional<RowsInMemory> zeros;
+  if (given.only_factors && given.scales && !given.rhs)
+    submission.rhs = &zeros.emplace(std::ssize(read_scales(*given.scales)), 1, true);
+  const std::vector<double> scales = check_loads(submission);
   // A complex matrix needs a complex b, and only the cluster runs the model.
   std::optional<ComplexRows> complex_rhs;
   const auto widen_rhs = [&] {
@@ -73,7 +76,6 @@ Json submit_model(Failover& cluster, const Submission& given, const UploadObserv
     if (is_real) submission.rhs = &complex_rhs.emplace(*submission.rhs);
     return is_real;
   };
-  std::optional<RowsInMemory> zeros;
   Uploader uploader(cluster, submission.id, observer);
   for (int round = 1;; ++round) {
     uploader.open(opening_of(submission));
