@@ -558,3 +558,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 3000 [Sound links were shown as silent](3000-sound-links-were-shown-as-silent.md)
 - 2752 [A load case wrote x over the scales that it inherits](2752-a-load-case-wrote-x-over-the-scales-that-it-inherits.md)
 - 2753 [A model without loads could not be factored with scales](2753-a-model-without-loads-could-not-be-factored-with-scales.md)
+- 2754 [A common factor above b was skipped as a heading](2754-a-common-factor-above-b-was-skipped-as-a-heading.md)

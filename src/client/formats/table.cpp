@@ -102,6 +102,8 @@ class Reading {
         if (has_cells && empty_row_ == 0) empty_row_ = line_;
         continue;
       }
+      if (rows == 0 && is_common_factor(line))
+        refuse(*file_, "has a common factor on line {}; write the array with save or writematrix", line_);
       has_gap_ = empty_row_ > 0;
       split_into_cells(line, delimiter_.sign, cells);
       // It would look like a row once columns= has left the index out.

@@ -80,6 +80,14 @@ bool begins_with_missing_value(std::string_view text) {
   return cell.ends_with('!') || cell.ends_with('?') || numbers_follow;
 }
 
+bool is_common_factor(std::string_view line) {
+  std::vector<std::string_view> cells;
+  const std::size_t star = line.find('*');
+  if (star == line.npos || line.find_first_not_of(" \t", star + 1) != line.npos) return false;
+  split_into_cells(line.substr(0, star), ' ', cells);
+  return cells.size() == 1 && is_a_number_of_its_own(cells[0]);
+}
+
 Index numbers_at_start_of(std::string_view line) {
   constexpr std::string_view kBetween = " \t,;\"";
   const auto is_letter = [](char c) { return ('a' <= c && c <= 'z') || ('A' <= c && c <= 'Z'); };

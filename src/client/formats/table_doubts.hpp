@@ -43,6 +43,9 @@ class NumberLengths {
 // Such as NA, or a spreadsheet's #N/A, #NV, #DIV/0! and #¡VALOR!, which begin as comments do.
 bool begins_with_missing_value(std::string_view text);
 
+// As MATLAB and Octave show above an array: "1.0e+03 *".
+bool is_common_factor(std::string_view line);
+
 // With missing values. A row that has them, or ends in a remark or a unit, looks like a heading otherwise.
 Index numbers_at_start_of(std::string_view line);
 

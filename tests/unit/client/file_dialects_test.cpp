@@ -118,6 +118,13 @@ TEST(Tables, TheNumbersOfNodesMayHaveGapsAndComeInAnyOrder) {
   EXPECT_THAT(beside_loads([](int row) { return 3000 - 10 * row; }), testing::StartsWith("3000 0.5; 2990 0.5"));
 }
 
+TEST(Tables, ACommonFactorIsNoHeading) {
+  for (const char* factor : {"   1.0e+03 *", "1.0000e-04  *  \r", "1000*"})
+    EXPECT_THAT(read("b =\n\n"s + factor + "\n\n  0.5\n  2.5\n"), HasSubstr("factor on line 3")) << factor;
+  EXPECT_EQ(read("b =\n\n  0.5\n  2.5\n"), "0.5; 2.5");
+  EXPECT_EQ(read("* case 2 *\n  0.5\n  2.5\n"), "0.5; 2.5");
+}
+
 TEST(Tables, NumbersAreNotTakenForLabels) {
   EXPECT_THAT(read(",Loads\n100,0.5\n200,2\n300,3\n"), HasSubstr("columns=1-2 to keep"));
   EXPECT_EQ(read(",0\n,0.5\n", "columns=2"), "0; 0.5");
