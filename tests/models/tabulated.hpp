@@ -35,13 +35,14 @@ struct TabulatedModel {
 class TabulatedLauncher final : public ModelLauncher {
  public:
   std::uint64_t processor() const override { return kind; }
-  Bytes memory_limit() const override { return kGiB; }
+  Bytes memory_limit() const override { return limit; }
   std::unique_ptr<ModelProcess> start(const Buffer&, const Buffer& data, double, Allowance,
                                       const std::atomic<bool>&) const override {
     return std::make_unique<Process>(*this, data);
   }
 
   std::uint64_t kind = 1;
+  Bytes limit = kGiB;
   double ns_per_entry = 1;
   // Is shown every block of A, and may change it or throw ModelFailure.
   std::function<void(Indices rows, std::span<double> entries)> meddle = [](Indices, std::span<double>) {};

@@ -11,6 +11,7 @@
 #include "control/jobs/matrix_use.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
+#include "control/matrices/model_entries.hpp"
 #include "core/api/job_id.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
@@ -182,6 +183,8 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
   const auto is = listing_of(after);
   if (was && (!is || is->key != was->key)) transaction.erasures.push_back(KeyRange::only(was->key));
   if (is && (!was || was->value != is->value)) transaction.puts.push_back(*is);
+  if (after.has_entries() && !(before && before->has_entries()))
+    transaction.puts.push_back(put_of(after.entries()));
   keep_matrix_in_step(before, after, transaction);
   keep_charge_in_step(before, after, transaction);
 }

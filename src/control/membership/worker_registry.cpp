@@ -34,7 +34,8 @@ Member member_of(const std::string& name, const pb::WorkerRecord& record) {
           .draining = record.draining(),
           .disk_mark = record.disk_mark(),
           .shares_core_with_voter = record.shares_core_with_voter(),
-          .processor = record.processor()};
+          .processor = record.processor(),
+          .model_memory = record.model_memory()};
 }
 
 bool differ_notably(Bytes a, Bytes b) { return std::abs(a - b) > std::max(a, b) / 50; }
@@ -74,6 +75,7 @@ pb::WorkerRecord record_of(const Member& member) {
   record.set_disk_total(member.disk_total);
   record.set_shares_core_with_voter(member.shares_core_with_voter);
   record.set_processor(member.processor);
+  record.set_model_memory(member.model_memory);
   return record;
 }
 

@@ -46,8 +46,10 @@ class Coordinator {
 
   void run(std::optional<pb::Job> appointed) {
     carried_.confirm_entries = std::bind_front(&ModelReferee::confirm, &referee_);
+    carried_.mark_saved_batches = std::bind_front(&ModelReferee::mark_saved_batches, &referee_);
     carried_.reply_cache.witness = {std::bind_front(&ModelReferee::testify, &referee_),
                                     std::bind_front(&ModelReferee::hear_testimony, &referee_)};
+    const auto lifeline_between_epochs = restart_after_crash();
     for (Index failures = 0;;) {
       JobJournal job_journal(services_, appointed ? *std::exchange(appointed, std::nullopt) : begin_epoch());
       const auto lifeline = restart_after_crash(place_of(job_journal.job()), job_journal.epoch());
@@ -124,7 +126,7 @@ class Coordinator {
     pb::Job& job = job_journal.job();
     if (job.attempts().empty())
       job.mutable_timing()->set_started_at_s(services_.runtime.cluster_time_s() - elapsed_s());
-    referee_.look_for_precedent(job);
+    referee_.look_at_lenders(job);
     if (const auto answer = turn_->answer) return turn_.reset(), take_answer(job_journal, *answer);
     if ((carried_.exclusions.all_others = goes_alone(job)))
       probe("solve.went_alone"), job_journal.keep_log_back();
@@ -408,8 +410,7 @@ class Coordinator {
     store_result(services_, job_journal, solved, before_waiting);
     wait_while_held(job_id_, "publishing", services_.directory.self().name);
     job_journal.attempt().set_outcome("solved");
-    if (job_journal.job().matrix().has_computed())
-      job_journal.attempt().set_detail(referee_.precedent(job_journal.job()));
+    if (const auto& entries = referee_.precedent()) *job_journal.job().mutable_entries() = *entries;
     job_journal.job().mutable_progress()->set_fraction(1);
     end(job_journal, pb::SOLVED, "");
   }
@@ -421,6 +422,7 @@ class Coordinator {
     job.mutable_progress()->clear_phase();
     job.mutable_progress()->clear_estimated_remaining_s();
     job.mutable_progress()->clear_saved_batches();
+    job.mutable_progress()->clear_entries_of_batches();
     job.mutable_progress()->clear_saved_replies();
     job.mutable_timing()->set_solve_s(elapsed_s());
     job.mutable_timing()->set_ended_at_s(services_.runtime.cluster_time_s());

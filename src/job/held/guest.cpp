@@ -135,7 +135,7 @@ void Guest::serve(const HeldSystem& system) {
     changed_.wait([this] { return ticket_ != nullptr; });
     const std::shared_ptr<Ticket> ticket = ticket_;
     const HeldAnswer answer = system(ticket->request, ticket->b);
-    referee_.confirm(job_);
+    referee_.confirm(job_, /*has_answer=*/true);
     ticket->outcome = answer;
     ticket_.reset();
     changed_.notify();

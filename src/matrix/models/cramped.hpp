@@ -1,15 +1,17 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "core/directory.hpp"
 
 namespace farsolve::matrix {
 
-// For each thread, and then in all: either can limit a model's process.
-inline std::pair<Bytes, Bytes> memory_rank(const Member& worker) {
-  return {worker.memory / std::max<Index>(1, worker.threads), worker.memory};
+// Its limit, then what it has for each thread, and then in all: each can end a model's process.
+using MemoryRank = std::array<Bytes, 3>;
+inline MemoryRank memory_rank(const Member& worker) {
+  return {worker.model_memory, worker.memory / std::max<Index>(1, worker.threads), worker.memory};
 }
 
 // Whether half of the workers have more memory for each of a model's processes. That a model outgrows such a

@@ -81,7 +81,7 @@ class ComputedSource final : public Source, public Entries {
 
   void scan_tiles(const Part& part, const TileVisitor& visit) const override {
     validate(is_below(part.index, shape_.parts()), "a part is in the matrix");
-    use_model([&](Model& model) { model.scan(part.index, visit); });
+    use_model([&](Model& model) { model.scan(part.index, visit); }, part.index);
   }
 
   // All workers evaluate one part in common, or they would have nothing to compare until a part moved.
@@ -125,7 +125,7 @@ class ComputedSource final : public Source, public Entries {
   }
 
   // The referee hears of a fault directly, since whoever asked for entries would only ask another worker.
-  void use_model(const std::function<void(Model&)>& use) const {
+  void use_model(const std::function<void(Model&)>& use, std::optional<Index> part = {}) const {
     std::optional<ModelFailure> failure;
     try {
       if (!model_) {
@@ -138,6 +138,7 @@ class ComputedSource final : public Source, public Entries {
     }
     pb::ModelReport report;
     *report.mutable_fault() = failure->fault;
+    if (part) report.mutable_fault()->set_part(*part);
     std::ignore = capture([&] { referee_(report); });
     throw Failure(failure->error);
   }

@@ -266,6 +266,7 @@ Status Jobs::erase(const std::string& id, const Intent& intent) {
     tombstone.set_state(pb::DELETED);
     tombstone.set_epoch(job.epoch());
     tombstone.set_input_digest(job.input_digest());
+    if (job.has_entries()) *tombstone.mutable_entries() = job.entries();
     for (const pb::Upload& upload : job.uploads()) tombstone.add_uploads()->set_number(upload.number());
     // It holds the matrix until it is on record.
     if (!job.input_digest().empty()) tombstone.mutable_matrix()->set_bucket(job.matrix().bucket());

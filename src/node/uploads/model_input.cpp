@@ -40,30 +40,31 @@ std::vector<Member> roomy_among(const std::vector<Member>& some, const std::vect
   return std::ssize(roomy) < matrix::kWorkersToOutgrow ? some : roomy;
 }
 
-Index witnesses_to_outgrowing(const std::vector<Address>& asked, const Directory& directory) {
-  return std::max(std::min(matrix::kWorkersToOutgrow, std::ssize(directory.workers())), std::ssize(asked));
-}
-
-// Those that are asked in turn for one thing.
-std::vector<Address> some_of(const std::vector<Member>& workers, Index first, Index apart) {
+// Those that are asked in turn for one thing. Neighbours get the file from the same worker, and their
+// machines are alike, so they are late together.
+std::vector<Address> some_of(const std::vector<Member>& workers, Index first) {
+  const Index apart = std::max<Index>(1, std::ssize(workers) / kMostAsked);
   std::vector<Address> some;
   for (Index i = 0; i < std::min(kMostAsked, std::ssize(workers)); ++i)
     some.push_back(workers[(first + i * apart) % workers.size()].address);
   return some;
 }
 
-// A machine's fault is a reason to ask another. So is a lack of memory, unless all that are asked lack it:
-// `may_have_memory` counts those down. So is the first end of the CPU time, whose machine may be slow.
-With<pb::ModelTrial> unless_machines_fault(const Result<With<pb::ModelTrial>>& outcome,
-                                           Index& may_have_memory, bool& may_be_slow) {
+// A machine's fault is a reason to ask another. So is a lack of memory or of CPU time, unless all that are
+// asked lack one: `weak` counts those.
+With<pb::ModelTrial> unless_machines_fault(const Result<With<pb::ModelTrial>>& outcome, Index& weak,
+                                           Index asked, const Directory& directory) {
   With<pb::ModelTrial> reply = outcome.value();
-  if (reply.message.fault().blame() == pb::ModelFault::MEMORY && --may_have_memory == 0)
-    reply.message.mutable_fault()->set_blame(pb::ModelFault::PROGRAM);
   const pb::ModelFault& fault = reply.message.fault();
-  const bool is_excused = sandbox::is_out_of_time(fault.reason()) && std::exchange(may_be_slow, false);
-  if (!is_excused && fault.blame() != pb::ModelFault::MACHINE && fault.blame() != pb::ModelFault::MEMORY)
-    return reply;
-  throw Failure({Code::unavailable, fault.reason()});
+  const bool lacks_memory = fault.blame() == pb::ModelFault::MEMORY;
+  if (lacks_memory || sandbox::is_out_of_time(fault.reason())) {
+    const Index least =
+        lacks_memory ? std::min(matrix::kWorkersToOutgrow, std::ssize(directory.workers())) : 1;
+    if (++weak < std::max(least, asked)) throw Failure({Code::unavailable, fault.reason()});
+    reply.message.mutable_fault()->set_blame(pb::ModelFault::PROGRAM);
+  }
+  if (fault.blame() == pb::ModelFault::MACHINE) throw Failure({Code::unavailable, fault.reason()});
+  return reply;
 }
 
 // A fault can cost a whole pass, and b is computed while the client waits.
@@ -159,15 +160,14 @@ std::vector<Member> ModelInput::live_from_self(std::vector<Member> workers) cons
 }
 
 Result<pb::ModelTrial> ModelInput::try_on(std::vector<Member> workers) const {
-  const std::vector<Address> asked = some_of(roomy_among(live_from_self(workers), workers), 0, 1);
+  const std::vector<Address> asked = some_of(roomy_among(live_from_self(workers), workers), 0);
   pb::TryModel request;
   *request.mutable_model() = model_;
   request.set_times_rhs(needs_rhs_);
-  Index may_have_memory = witnesses_to_outgrowing(asked, directory_);
-  bool may_be_slow = asked.size() > 1;
+  Index weak = 0;
   return matrix::first_in_turn(rpc_, asked, kPatienceWithTrial, [&](Index i) {
-    return unless_machines_fault(matrix::ask_for_trial(rpc_, asked[i], request, timeout_), may_have_memory,
-                                 may_be_slow)
+    return unless_machines_fault(matrix::ask_for_trial(rpc_, asked[i], request, timeout_), weak,
+                                 std::ssize(asked), directory_)
         .message;
   });
 }
@@ -182,8 +182,6 @@ Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
   const Seconds patience = kLeastPatience + Seconds(1.5 * trial_.s_per_rhs_row() * double(each));
   const Bytes row_size = trial_.rhs_count() * entry_bytes(trial_.dtype());
   const Buffer b = Buffer::allocate(rows * row_size);
-  // Neighbours get the file from the same worker, so they are late together.
-  const Index apart = std::max<Index>(1, std::ssize(workers) / kMostAsked);
   Index done = 0;
   Signal changed;
   const Status computed = for_each_index(shares, shares, [&](Index share) {
@@ -195,15 +193,14 @@ Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
     request.set_timeout_s(timeout_.count());
     request.set_first_row(first_row + share * each);
     request.set_rows(std::min(each, rows - share * each));
-    const std::vector<Address> asked = some_of(workers, share, apart);
-    Index failures = 0, may_have_memory = witnesses_to_outgrowing(asked, directory_);
-    bool may_be_slow = asked.size() > 1;
+    const std::vector<Address> asked = some_of(workers, share);
+    Index failures = 0, weak = 0;
     // If all are late, they are only busy, and asking more would make that worse.
     const auto ask = [&](Index i) {
       changed.wait([&] { return failures >= i || 2 * done >= shares - 1; });
       const auto got = capture([&] {
-        return unless_machines_fault(rpc_.call<pb::ModelTrial>(asked[i], request, timeout_), may_have_memory,
-                                     may_be_slow);
+        return unless_machines_fault(rpc_.call<pb::ModelTrial>(asked[i], request, timeout_), weak,
+                                     std::ssize(asked), directory_);
       });
       failures += !got, changed.notify();
       return got.value();

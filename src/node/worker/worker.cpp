@@ -73,7 +73,9 @@ Member member_of(const NodeConfig& config, Bytes memory, const matrix::ModelLaun
           .threads = config.settings.threads,
           .memory = memory,
           .shares_core_with_voter = shares_core_with_voter(config),
-          .processor = launcher ? launcher->processor() : 0};
+          .processor = launcher ? launcher->processor() : 0,
+          .model_memory =
+              launcher ? std::min(launcher->memory_limit(), matrix::memory_for_processes(memory, 0)) : 0};
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "control/etcd/keys.hpp"
+#include "core/api/model.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
 #include "sandbox/out_of_time.hpp"
@@ -61,6 +62,18 @@ class Computed : public testing::Test {
     ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
   }
 
+  void change_a_row_everywhere() {
+    for (const auto& [name, launcher] : launchers) change_a_row(name);
+    restart_workers();
+  }
+
+  void submit_and_cancel() {
+    cluster.world.conditions().work_time = Seconds(0.7);
+    submit().value();
+    ASSERT_EQ(cluster.at("a1", [](Worker& w) { return w.jobs().cancel("job"); })->state(), pb::CANCELLED);
+    cluster.world.conditions().work_time = Seconds(0.001);
+  }
+
   pb::Job ending(const std::string& id = "job") {
     pb::Job job;
     const auto look = [&](Worker& w) { return w.jobs().status(id, Seconds(3)); };
@@ -73,13 +86,15 @@ class Computed : public testing::Test {
     const pb::Job job = ending(id);
     ASSERT_EQ(job.state(), pb::SOLVED) << job.reason();
     const Buffer x = Buffer::copy_of(cluster.result("a1", id).value());
-    for (Index i = 0; i < kOrder; ++i) {
-      double rest = b.as<double>()[i], size = std::abs(rest);
+    const Index loads = job.rhs_count();
+    for (Index k = 0; k < kOrder * loads; ++k) {
+      const Index i = k / loads;
+      double rest = b.as<double>()[k], size = std::abs(rest);
       for (Index j = 0; j < kOrder; ++j) {
-        const double term = a.as<double>()[i * kOrder + j] * x.as<double>()[j];
+        const double term = a.as<double>()[i * kOrder + j] * x.as<double>()[j * loads + k % loads];
         rest -= term, size += std::abs(term);
       }
-      EXPECT_LE(std::abs(rest), 1e-13 * size) << "row " << i;
+      ASSERT_LE(std::abs(rest), 1e-13 * size) << "row " << i;
     }
   }
 
@@ -110,8 +125,8 @@ class Computed : public testing::Test {
     };
   }
 
-  const Buffer a = Buffer::allocate(kOrder * kOrder * kNumberBytes),
-               b = Buffer::allocate(kOrder * kNumberBytes);
+  const Buffer a = Buffer::allocate(kOrder * kOrder * kNumberBytes);
+  Buffer b = Buffer::allocate(kOrder * kNumberBytes);
   std::map<std::string, matrix::TabulatedLauncher> launchers;
   Index parts_sent = 0;
   Cluster cluster{1};
@@ -183,12 +198,44 @@ TEST_F(Computed, AModelThatOutgrowsAllWorkersFailsWhileAMinorityIsDown) {
   });
 }
 
-TEST_F(Computed, IsExpectedToFailToLeaveOutTwoSlowWorkersOfTheCommonKind) {
+TEST_F(Computed, HalfOfTheWorkersWithALowerLimitOnMemoryFailNoJob) {
+  for (const char* name : {"a1", "a2", "b1", "b2"})
+    launchers[name].limit = 64 * kMiB, fail_always(name, pb::ModelFault::MEMORY);
+  cluster.run([&] { submit().value(), expect_solved(); });
+}
+
+TEST_F(Computed, TwoSlowWorkersOfTheCommonKindFailNoJob) {
   for (const char* name : {"c1", "d1"}) run_out_of_time(name);
+  cluster.run([&] { submit().value(), expect_solved(); });
+}
+
+TEST_F(Computed, TwoSlowSitesFailNoJobThatIsSubmittedThere) {
+  for (const char* name : {"a1", "a2", "b1", "b2"}) run_out_of_time(name);
+  cluster.run([&] { submit().value(), expect_solved(); });
+}
+
+TEST_F(Computed, AModelThatHangsEverywhereFailsWhileAMinorityIsDownAndOneRunsNoModels) {
+  for (const auto& [name, launcher] : launchers) run_out_of_time(name, kUnsampledRow);
+  cluster.launchers.erase("d1");
   cluster.run([&] {
     submit().value();
-    const pb::Job job = ending();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.reason(), ""), sandbox::kOutOfTime);
+    for (const char* name : {"b2", "c2", "d2"}) cluster.world.node(name).crash();
+    EXPECT_THAT(ending().reason(), HasSubstr(sandbox::kOutOfTime));
+  });
+}
+
+TEST_F(Computed, AModelFailsIfItHangsOnlyOutsideWholeParts) {
+  for (auto& [name, launcher] : launchers) {
+    launcher.meddle = [](Indices rows, std::span<double>) {
+      if (std::ssize(rows) != computed_rows_per_part(kOrder))
+        throw ModelFailure(pb::ModelFault::PROGRAM, fmt::format("the model {}", sandbox::kOutOfTime));
+    };
+  }
+  cluster.run([&] {
+    pb::JobOptions low_rank;
+    low_rank.set_method(pb::LOW_RANK);
+    EXPECT_EQ(submit("job", low_rank)->state(), pb::QUEUED);
+    EXPECT_THAT(ending().reason(), HasSubstr(sandbox::kOutOfTime));
   });
 }
 
@@ -281,20 +328,100 @@ TEST_F(Computed, ALoadCaseIsSolvedOnNewProcessorsThatRoundOtherwise) {
   });
 }
 
-TEST_F(Computed, IsExpectedToFailToNoticeAChangedRowOnceTheSolvedJobIsDeleted) {
+// No checksum tells that from a program that rounds otherwise there.
+TEST_F(Computed, IsExpectedToFailToNoticeARowThatChangesWithAllProcessors) {
   pb::JobState state{};
   cluster.run([&] {
     submit().value(), expect_solved();
-    restart_workers();
-    for (const auto& [name, launcher] : launchers) change_a_row(name);
-    cluster.world.conditions().work_time = Seconds(0.7);
-    submit_load_case("ahead"), submit_load_case("case");
-    cluster.at("a1", [](Worker& w) { return w.jobs().erase("job"); }).value();
-    cluster.world.conditions().work_time = Seconds(0.001);
+    for (auto& [name, launcher] : launchers) launcher.kind = 2;
+    change_a_row_everywhere();
+    submit_load_case("case");
     state = ending("case").state();
   });
   EXPECT_EQ(state, pb::SOLVED);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, pb::FAILED), "state");
+}
+
+TEST_F(Computed, AChangedRowIsNoticedThoughTheSolvedJobIsDeleted) {
+  cluster.run([&] {
+    submit().value(), expect_solved();
+    EXPECT_EQ(ending().attempts(0).detail(), "");
+    change_a_row_everywhere();
+    cluster.world.conditions().work_time = Seconds(0.7);
+    submit_load_case("ahead"), submit_load_case("case");
+    cluster.at("a1", [](Worker& w) { return w.jobs().erase("job"); }).value();
+    cluster.world.conditions().work_time = Seconds(0.001);
+    EXPECT_THAT(ending("case").reason(), HasSubstr("not deterministic"));
+  });
+}
+
+TEST_F(Computed, TheLoadCasesOfAJobThatWasNeverSolvedAreHeldToTheFirstOfThem) {
+  cluster.run([&] {
+    submit_and_cancel();
+    submit_load_case("first"), expect_solved("first");
+    cluster.at("a1", [](Worker& w) { return w.jobs().erase("first"); }).value();
+    restart_workers();
+    submit_load_case("steady"), expect_solved("steady");
+    change_a_row_everywhere();
+    submit_load_case("case");
+    EXPECT_THAT(ending("case").reason(), HasSubstr("not deterministic"));
+  });
+}
+
+TEST_F(Computed, TheEntriesOfADeletedLoadCaseOutliveTheVoters) {
+  cluster.run([&] {
+    submit_and_cancel();
+    submit_load_case("first"), expect_solved("first");
+    cluster.at("a1", [](Worker& w) { return w.jobs().erase("first"); }).value();
+    cluster.etcd.rebuild();
+    change_a_row_everywhere();
+    submit_load_case("case");
+    EXPECT_THAT(ending("case").reason(), HasSubstr("not deterministic"));
+  });
+}
+
+class ComputedInBatches : public Computed {
+ protected:
+  ComputedInBatches() { cluster.settings.max_lost_work_s = 100, cluster.memory = 400 * kMiB; }
+
+  // Until a part of x is saved, and no product with A. Those would come with their own checksums.
+  void submit_loads_and_await_saved_batch() {
+    constexpr Index kManyLoads = 2100;  // in two batches
+    b = Buffer::allocate(kManyLoads * kOrder * kNumberBytes);
+    for (Index i = 0; i < kManyLoads * kOrder; ++i) b.as<double>()[i] = std::sin(double(i));
+    submit().value();
+    const auto reach = [&](const std::function<bool(const pb::Progress&)>& condition) {
+      const auto record = [&] { return cluster.etcd.entries(control::kJobs.all())[0]; };
+      return eventually([&] { return condition(control::decode<pb::JobRecord>(record()).job().progress()); },
+                        Seconds(600));
+    };
+    cluster.world.conditions().work_time = Seconds(0.02);
+    ASSERT_TRUE(reach([](const pb::Progress& now) { return now.phase() == "refining"; }));
+    cluster.world.conditions().work_time = Seconds(0.5);
+    ASSERT_TRUE(
+        reach([](const auto& now) { return !now.saved_batches().empty() && now.saved_replies().empty(); }));
+    cluster.world.conditions().work_time = Seconds(0.001);
+  }
+};
+
+TEST_F(ComputedInBatches, TheNextCoordinatorKeepsThoseOfASteadyModel) {
+  cluster.run([&] {
+    submit_loads_and_await_saved_batch();
+    auto before = probe_counts();
+    restart_workers();
+    expect_solved();
+    EXPECT_GT(probe_counts()["solve.restored_batch"], before["solve.restored_batch"]);
+    EXPECT_EQ(probe_counts()["model.saved_batches_were_void"], before["model.saved_batches_were_void"]);
+  });
+}
+
+TEST_F(ComputedInBatches, AllAnswerOneMatrixThoughARowChangesWithTheCoordinator) {
+  cluster.run([&] {
+    submit_loads_and_await_saved_batch();
+    change_a_row_everywhere();
+    a.as<double>()[kUnsampledRow * kOrder] *= 1.001;
+    expect_solved();
+  });
 }
 
 TEST_F(Computed, MachinesThatKillTheProgramOrLackItsInstructionsAreLeftOut) {

@@ -96,7 +96,7 @@ void DenseRun::update_progress() {
   job_journal_.attempt().set_factor_bytes(log_.layout().n() * log_.layout().n() *
                                           scalar_bytes(job_journal_.attempt()));
   job_journal_.job().mutable_progress()->set_triangular_solves(system_.solves());
-  if (carried_.rhs) carried_.rhs->add_to(*job_journal_.job().mutable_progress());
+  carried_.add_answers_to(job_journal_.job());
   progress_clock_.update(job_journal_.job());
 }
 

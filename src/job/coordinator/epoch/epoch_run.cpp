@@ -63,6 +63,10 @@ void Carried::forget_matrix() {
   scaling.reset(), transposed_scaling.reset(), stated_scaling.reset(), analysis.reset(), rhs.reset();
 }
 
+void Carried::add_answers_to(pb::Job& job) const {
+  if (rhs) rhs->add_to(*job.mutable_progress()), mark_saved_batches(job);
+}
+
 EpochRun::EpochRun(const EpochContext& context)
     : services_(context.services),
       job_journal_(context.job_journal),
@@ -244,7 +248,7 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
   if constexpr (std::floating_point<E>) {
     if (for_sign && findings.verdict == Verdict::solved) find_sign(*for_sign, findings);
   }
-  carried_.confirm_entries(job);
+  carried_.confirm_entries(job, findings.verdict == Verdict::solved || passengers_->has_answers());
   return findings;
 }
 

@@ -24,6 +24,8 @@ struct Carried {
   void read_owner(const Services& services, const pb::Job& job);
   // All that it has learnt from the entries.
   void forget_matrix();
+  // What has been solved and saved of x.
+  void add_answers_to(pb::Job& job) const;
 
   AdaptiveTimeout adaptive_timeout;
   Instant job_started;
@@ -47,7 +49,8 @@ struct Carried {
   // For a guest, in place of those. It does not return.
   std::function<void(const HeldSystem&)> serve_guest;
   // Between the gate and any answer: see ModelReferee::confirm(). Throws Failure.
-  std::function<void(const pb::Job&)> confirm_entries = [](const pb::Job&) {};
+  std::function<void(const pb::Job&, bool has_answer)> confirm_entries = [](const pb::Job&, bool) {};
+  std::function<void(pb::Job&)> mark_saved_batches = [](pb::Job&) {};  // likewise the referee's
 };
 
 // Carried::rhs holds a verified x.

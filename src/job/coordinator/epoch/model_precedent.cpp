@@ -1,25 +1,24 @@
-// What a solved job's record says of its model's entries, to which later solves on that matrix are held.
+// The entries with which a computed matrix was first solved, to which all its later solves are held.
+#include "control/matrices/model_entries.hpp"
+#include "core/probe.hpp"
 #include "job/coordinator/epoch/model_referee.hpp"
 
 namespace farsolve::job {
 namespace {
 
-constexpr Index kDigitsShown = 16, kLongestChain = 8;
+constexpr Index kLongestChain = 8;
 constexpr char kUnsteady[] = "the model is not deterministic";
 
-// Stored records have these words, and are compared with them.
-std::string from_processor(std::uint64_t processor) {
-  return fmt::format(" from processor {:016x}", processor);
-}
+Index parts_of(const pb::Job& job) { return ceil_div(job.n(), job.matrix().rows_per_part()); }
 
 }  // namespace
 
 void ModelReferee::hold_to(const pb::Job& solved) {
-  if (!solved.attempts().empty()) precedent_ = solved.attempts().rbegin()->detail();
+  if (solved.has_entries()) precedent_ = solved.entries();
 }
 
-void ModelReferee::look_for_precedent(const pb::Job& job) {
-  if (!job.matrix().has_computed() || !precedent_.empty()) return;
+void ModelReferee::look_at_lenders(const pb::Job& job) {
+  if (!job.matrix().has_computed() || precedent_) return;
   const auto has_ended_as = [&](const Result<pb::Job>& other, pb::JobState state) {
     return other && other->state() == state &&
            other->matrix().computed().checksum_key() == job.matrix().computed().checksum_key();
@@ -37,28 +36,51 @@ void ModelReferee::look_for_precedent(const pb::Job& job) {
   }
 }
 
-std::optional<std::string> ModelReferee::digest_of_entries(const pb::Job& job) const {
-  if (first_claims_.empty() || std::ssize(first_claims_) != ceil_div(job.n(), job.matrix().rows_per_part()))
-    return std::nullopt;
+std::optional<Digest> ModelReferee::digest_of_entries(const pb::Job& job) const {
+  if (first_claims_.empty() || std::ssize(first_claims_) != parts_of(job)) return std::nullopt;
   RunningDigest digest;
   for (const auto& [part, claim] : first_claims_) digest.add(fmt::format("{:016x}", claim.checksum));
-  return "entries " + to_hex(digest.finish()).substr(0, kDigitsShown);
+  return digest.finish();
 }
 
-std::string ModelReferee::precedent(const pb::Job& job) const {
+void ModelReferee::mark_saved_batches(pb::Job& job) const {
+  if (!job.matrix().has_computed()) return;
+  pb::Progress& progress = *job.mutable_progress();
+  if (progress.saved_batches().empty()) return progress.clear_entries_of_batches();
   const auto digest = digest_of_entries(job);
-  const auto processor = processor_of_all_parts();
-  return precedent_.empty() && digest && processor ? *digest + from_processor(*processor) : precedent_;
+  if (!digest) return;
+  const bool are_alike = progress.entries_of_batches().empty() || progress.entries_of_batches() == *digest;
+  progress.set_entries_of_batches(are_alike ? *digest : "mixed");
+}
+
+// An earlier coordinator may have made all the passes.
+void ModelReferee::compare_with_saved_batches(const pb::Job& job) {
+  if (job.progress().entries_of_batches().empty()) return;
+  std::vector<Index> unheard;
+  for (Index part = 0; part < parts_of(job); ++part) {
+    if (!first_claims_.contains(part)) unheard.push_back(part);
+  }
+  if (!unheard.empty()) evaluate_again(job, unheard, commonest_kind(job));
+  if (job.progress().entries_of_batches() == digest_of_entries(job)) return;
+  probe("model.saved_batches_were_void");
+  voids_attempt_ = true;
+  throw Failure({Code::unavailable, "the model's entries are not those with which a part of x was saved"});
 }
 
 void ModelReferee::compare_with_precedent(const pb::Job& job) {
   const auto digest = digest_of_entries(job);
   if (!digest) return;
-  look_for_precedent(job);
-  if (precedent_.starts_with(*digest)) return;
+  if (!precedent_) {
+    pb::ModelEntries own;
+    own.set_checksum_key(job.matrix().computed().checksum_key());
+    own.set_digest(*digest);
+    own.set_processor(processor_of_all_parts().value_or(0));
+    precedent_ = control::settle_entries(services_.jobs.etcd(), own).value();
+  }
+  if (precedent_->digest() == *digest) return;
   std::vector<Member> alike = services_.directory.workers();
   std::erase_if(alike, [&](const Member& worker) {
-    return !worker.live || !is_fit(worker, job) || !precedent_.ends_with(from_processor(worker.processor));
+    return !worker.live || !is_fit(worker, job) || worker.processor != precedent_->processor();
   });
   if (alike.empty()) return;  // a sound program may round otherwise on another processor
   // One worker with other bits must not fail the job, and shows here as a dispute.

@@ -3,7 +3,6 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "core/validation.hpp"
-#include "matrix/models/cramped.hpp"
 #include "matrix/models/in_turn.hpp"
 #include "matrix/models/models.hpp"
 #include "sandbox/out_of_time.hpp"
@@ -14,8 +13,9 @@ namespace {
 constexpr Seconds kRest{30};
 // For the others, once most have answered.
 constexpr Seconds kTimeForStragglers{5};
-// A minority may have a lower limit on memory. But each witness can cost an epoch.
+// A minority's machines may be short of memory. But each witness can cost an epoch.
 constexpr Index kMostToOutgrow = 4;
+constexpr Index kMostUnexplainedOverruns = 2;
 
 }  // namespace
 
@@ -30,6 +30,7 @@ void ModelReferee::hear(const pb::ModelReport& report) {
   validate(report.parts_size() == report.checksums_size(), "every part has its checksum");
   if (report.has_fault()) {
     hear_fault(report.worker(), report.fault());
+    if (sandbox::is_out_of_time(report.fault().reason())) overrun_ = report;
     trouble_ = fmt::format("the model gave {} no entries", report.worker());
   }
   for (int i = 0; i < report.parts_size() && !trouble_; ++i) {
@@ -64,13 +65,14 @@ Result<With<pb::ModelTrial>> ModelReferee::ask_one(const Member& worker, const p
                                matrix::longest_call(services_.settings));
 }
 
-void ModelReferee::confirm(const pb::Job& job) {
+void ModelReferee::confirm(const pb::Job& job, bool has_answer) {
+  compare_with_saved_batches(job);
   if (first_claims_.empty()) return;
   if (!processor_of_all_parts()) {
     const std::vector<Member> alike = commonest_kind(job);
     evaluate_again(job, parts_unknown_to(alike[0].processor), alike);
   }
-  compare_with_precedent(job);
+  if (has_answer || precedent_) compare_with_precedent(job);
 }
 
 std::vector<Index> ModelReferee::parts_unknown_to(std::uint64_t processor) const {
@@ -104,9 +106,8 @@ void ModelReferee::evaluate_again(const pb::Job& job, const std::vector<Index>& 
   constexpr Index kMostAsked = 4;
   for_each_index(std::ssize(parts), std::ssize(alike), [&](Index k) {
     std::vector<Member> others = alike;
-    if (alike.size() > 1)
-      std::erase_if(others,
-                    [&](const Member& each) { return each.name == first_claims_.at(parts[k]).worker; });
+    if (const auto claim = first_claims_.find(parts[k]); claim != first_claims_.end() && alike.size() > 1)
+      std::erase_if(others, [&](const Member& each) { return each.name == claim->second.worker; });
     std::vector<Member> asked;
     std::vector<Address> addresses;
     for (Index i = 0; i < kMostAsked; ++i) {
@@ -128,18 +129,13 @@ void ModelReferee::hear_fault(const std::string& worker, const pb::ModelFault& f
   const std::vector<Member> workers = services_.directory.workers();
   const auto member = std::ranges::find(workers, worker, &Member::name);
   if (fault.blame() == pb::ModelFault::PROGRAM) {
-    const auto can_stand_in = [&](const Member& other) {
-      return other.name != worker && other.processor != 0;
-    };
-    if (sandbox::is_out_of_time(fault.reason()) && too_slow_.value_or(worker) == worker &&
-        std::ranges::any_of(workers, can_stand_in))
-      too_slow_ = worker;
-    else if (!failure_)
-      failure_ = fault.reason();
+    const bool may_be_slow = sandbox::is_out_of_time(fault.reason());
+    if (may_be_slow) too_slow_.insert(worker), weakness_ = fault.reason();
+    if (!failure_ && (!may_be_slow || 2 * too_slow_.size() > workers.size())) failure_ = fault.reason();
   } else if (fault.blame() == pb::ModelFault::PROCESSOR && member != workers.end()) {
     too_old_[member->processor] = fault.reason();
   } else if (fault.blame() == pb::ModelFault::MEMORY) {
-    lack_of_memory_ = fault.reason();
+    weakness_ = fault.reason();
     if (member != workers.end() && matrix::is_cramped(*member, workers))
       too_little_memory_ = std::max(too_little_memory_, matrix::memory_rank(*member));
     else
@@ -154,38 +150,54 @@ void ModelReferee::hear_fault(const std::string& worker, const pb::ModelFault& f
 
 bool ModelReferee::is_fit(const Member& worker, const pb::Job& job) const {
   return matrix::may_run(worker, job.matrix().computed()) && !too_old_.contains(worker.processor) &&
-         !odd_.contains(worker.name) && too_slow_ != worker.name && !outgrown_.contains(worker.name) &&
-         matrix::memory_rank(worker) > too_little_memory_;
+         !odd_.contains(worker.name) && !too_slow_.contains(worker.name) &&
+         !outgrown_.contains(worker.name) && matrix::memory_rank(worker) > too_little_memory_;
 }
 
 ModelReferee::Ruling ModelReferee::rule(const pb::Job& job) {
   voids_attempt_ |= dispute_ && !failure_ && settle(job, *dispute_);
   dispute_.reset();
+  if (const auto overrun = std::exchange(overrun_, std::nullopt); overrun && !failure_)
+    look_into(job, *overrun);
   // So it is the program that is illegal, as after __builtin_trap().
   const auto may_run = [&](const Member& worker) { return is_fit(worker, job); };
   if (!failure_ && !too_old_.empty() && std::ranges::none_of(services_.directory.workers(), may_run))
     failure_ = too_old_.begin()->second;
-  if (!failure_ && lack_of_memory_) {
+  if (!failure_ && weakness_) {
     const std::vector<Member> workers = services_.directory.workers();
     const auto can_run = [&](const Member& worker) { return worker.live && may_run(worker); };
     if (2 * std::ranges::count(workers, true, &Member::live) > std::ssize(workers) &&
         std::ranges::none_of(workers, can_run))
-      failure_ = lack_of_memory_;
+      failure_ = weakness_;
   }
   return {failure_, voids_attempt_};
 }
 
-// Each evaluates the part in two new processes. Fails unless most of those that are live do.
-std::map<std::string, std::uint64_t> ModelReferee::ask_all(const pb::Job& job, Index part) {
+// A slow worker runs out of time again, with a part that most others manage. A program that hangs there
+// shows in all of them at once. If it hangs elsewhere, the worker's speed is no excuse.
+void ModelReferee::look_into(const pb::Job& job, const pb::ModelReport& overrun) {
+  const auto answers = capture([&] { return ask_all(job, overrun.fault().part(), overrun.worker()); });
+  if (failure_ || !answers || !answers->contains(overrun.worker())) return;
+  if (++unexplained_overruns_ == kMostUnexplainedOverruns) failure_ = overrun.fault().reason();
+}
+
+// Each that is fit evaluates the part in two new processes. Fails unless most of those that are live do. The
+// worker `also` is asked in any case, and waited for.
+std::map<std::string, std::uint64_t> ModelReferee::ask_all(const pb::Job& job, Index part,
+                                                           const std::string& also) {
   std::vector<Member> asked = services_.directory.workers();
-  std::erase_if(asked, [&](const Member& worker) { return !worker.live || !is_fit(worker, job); });
+  std::erase_if(asked, [&](const Member& worker) {
+    return !worker.live || (worker.name != also && !is_fit(worker, job));
+  });
   std::map<std::string, std::uint64_t> answers;
-  const auto is_enough = [&] { return 2 * answers.size() > asked.size() || failure_; };
+  bool is_awaited = std::ranges::count(asked, also, &Member::name) > 0;
+  const auto is_enough = [&] { return (2 * answers.size() > asked.size() && !is_awaited) || failure_; };
   Signal answered;
   const auto ask = [&](Index i) {
     const auto trial = ask_one(asked[i], job, part);
     if (trial && trial->message.has_fault()) hear_fault(asked[i].name, trial->message.fault());
     if (trial && !trial->message.has_fault()) answers[asked[i].name] = trial->message.checksum();
+    is_awaited &= asked[i].name != also;
     answered.notify();
   };
   race({[&] { for_each_index(std::ssize(asked), std::max<Index>(1, std::ssize(asked)), ask).value(); },

@@ -2,6 +2,7 @@
 
 #include "farsolve/model.pb.h"
 #include "job/group/worker_group.hpp"
+#include "matrix/models/cramped.hpp"
 
 namespace farsolve::job {
 
@@ -22,16 +23,18 @@ class ModelReferee {
   void watch(const pb::Job& job);
   // Before each epoch: judges what ended the last. Waits in a fiber, and throws Failure.
   Ruling rule(const pb::Job& job);
-  // The rows that were verified may come from several kinds of processor. This has one kind evaluate the
-  // others' too, so that x answers a matrix that some one processor gives. That matrix must also be the
-  // precedent's. Waits in a fiber, and throws Failure.
-  void confirm(const pb::Job& job);
-  // A precedent is a digest of all the entries that a solved job has seen, and the kind of processor that
-  // gave them. This is the one for the detail of the job's solved attempt. It is empty if none is known.
-  std::string precedent(const pb::Job& job) const;
+  // Between the gate and any answer. The rows that were verified may come from several kinds of processor.
+  // This has one kind evaluate the others' too, so that x answers a matrix that some one processor gives.
+  // That matrix must be the one of the saved batches, and the precedent's. The first that has an answer
+  // becomes the precedent. Waits in a fiber, and throws Failure.
+  void confirm(const pb::Job& job, bool has_answer);
+  // The entries with which the job's matrix was first solved, if they are known here.
+  const std::optional<pb::ModelEntries>& precedent() const { return precedent_; }
   void hold_to(const pb::Job& solved);
-  // Holds a load case to the job whose matrix it names. Waits in a fiber, and throws Failure.
-  void look_for_precedent(const pb::Job& job);
+  // Learns what the jobs whose matrix a load case names have found. Waits in a fiber, and throws Failure.
+  void look_at_lenders(const pb::Job& job);
+  // Notes in the job's progress with which entries its saved batches have passed the gate.
+  void mark_saved_batches(pb::Job& job) const;
   // The checksums that it keeps. They are saved with the results of passes, and whoever takes those up must
   // hear them first, which throws Failure as a worker's report would.
   Buffer testify() const;
@@ -60,15 +63,17 @@ class ModelReferee {
   std::optional<std::uint64_t> processor_of_all_parts() const;
   std::vector<Member> commonest_kind(const pb::Job& job) const;
   void evaluate_again(const pb::Job& job, const std::vector<Index>& parts, const std::vector<Member>& alike);
-  std::optional<std::string> digest_of_entries(const pb::Job& job) const;
+  std::optional<Digest> digest_of_entries(const pb::Job& job) const;
+  void compare_with_saved_batches(const pb::Job& job);
   void compare_with_precedent(const pb::Job& job);
   bool is_fit(const Member& worker, const pb::Job& job) const;
-  std::map<std::string, std::uint64_t> ask_all(const pb::Job& job, Index part);
+  std::map<std::string, std::uint64_t> ask_all(const pb::Job& job, Index part, const std::string& also = {});
+  void look_into(const pb::Job& job, const pb::ModelReport& overrun);
   bool settle(const pb::Job& job, const Dispute& dispute);
 
   const Services& services_;
   std::map<Index, Claim> first_claims_;  // by part
-  std::string precedent_;
+  std::optional<pb::ModelEntries> precedent_;
   std::optional<Dispute> dispute_;
   std::optional<std::string> trouble_;  // that ends this epoch
   std::optional<std::string> failure_;
@@ -77,9 +82,11 @@ class ModelReferee {
   std::map<std::string, Instant> resting_;        // whose machines keep killing the program, and until when
   std::set<std::string> outgrown_;                // workers that have lacked memory for it
   std::map<std::uint64_t, std::string> too_old_;  // processors, and the reasons
-  std::pair<Bytes, Bytes> too_little_memory_{-1, -1};  // see memory_rank()
-  std::optional<std::string> lack_of_memory_;          // the latest reason
-  std::optional<std::string> too_slow_;                // the first at the CPU limit; a second fails the job
+  matrix::MemoryRank too_little_memory_{-1};
+  std::optional<std::string> weakness_;     // the latest reason for which a worker lacked memory or time
+  std::set<std::string> too_slow_;          // workers that have reached the limit on CPU time
+  std::optional<pb::ModelReport> overrun_;  // of that limit, which is still to be looked into
+  Index unexplained_overruns_ = 0;
   Signal changed_;
 };
 

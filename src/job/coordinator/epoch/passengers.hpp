@@ -17,6 +17,7 @@ class Passengers {
   template <numeric::Entry E>
   std::function<void()> share(numeric::RemoteSystem<E>& system);
   void driver_is_done() { --searches_; }
+  bool has_answers() const { return std::ranges::any_of(seats_, &Seat::is_solved); }
 
   // Hands over the answers, with what the driver's record says of the factors.
   void set_down(const pb::Job& driver);

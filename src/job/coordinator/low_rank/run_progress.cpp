@@ -84,10 +84,9 @@ double Run::factored(Index steps, Index rounds) const {
 }
 
 void Run::estimate_time_left() {
-  pb::Progress& progress = *job_journal_.job().mutable_progress();
   estimate_low_rank(job_journal_.job(), factored(first_step(), recovered_rounds_),
                     factored(history_.steps(), job_journal_.attempt().skeleton_rounds()), now() - began_);
-  if (carried_.rhs) carried_.rhs->add_to(progress);
+  carried_.add_answers_to(job_journal_.job());
   show_low_rank_time(job_journal_.job());
 }
 

@@ -117,6 +117,7 @@ Status JobJournal::copy_into(pb::Job& stored, Index checkpoint_step) const {
   if (job_.has_accuracy()) *stored.mutable_accuracy() = job_.accuracy();
   if (job_.has_result()) *stored.mutable_result() = job_.result();
   stored.set_result_sha256(job_.result_sha256());
+  if (job_.has_entries()) *stored.mutable_entries() = job_.entries();
   return {};
 }
 
