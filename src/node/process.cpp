@@ -251,6 +251,7 @@ void run_worker(const NodeConfig& config) {
   for (char byte = 0; ::read(stop, &byte, 1) != 1;) continue;
   spdlog::info("Stopping");
   block_on(loop, [&] {
+    forbid_restarts();
     keeper.reset();
     if (worker) worker->stop();
     worker.reset();

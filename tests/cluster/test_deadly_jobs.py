@@ -57,6 +57,17 @@ def test_a_job_that_crashes_its_coordinators_stops_none(new_cluster: NewCluster,
     cluster.solve(example("random", 200))
 
 
+def test_a_worker_that_crashes_after_an_attempt_starts_again(new_cluster: NewCluster,
+                                                             example: Example) -> None:
+    cluster, system = new_cluster(workers=4, rtt_ms=0, may_crash=True), example("random", 1500)
+    cluster.submit(system, id="over", method="dense", panel_width=32)
+    cluster.finish("over", system)
+    workers = cluster.nodes("worker")
+    crash_together(workers, signal.SIGSEGV)
+    cluster.solve(example("random", 200))
+    assert cluster.nodes("worker") == workers
+
+
 def crash_each_epoch(cluster: Cluster, crash: int, epochs: int) -> None:
     workers = cluster.nodes("worker")
 

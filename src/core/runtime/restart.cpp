@@ -25,6 +25,8 @@ constexpr std::string_view kVariable = "FARSOLVE_CRASHES=";
 
 std::vector<Crash> earlier_crashes;
 std::list<Crash> under_way;
+int blameless_lifelines = 0;
+bool is_ending = false;
 
 // A handler may not allocate, so all that it needs is kept ready.
 std::string program;
@@ -51,7 +53,14 @@ void update_record() {
   std::ranges::for_each(earlier_crashes, add);
   std::copy_n(text.c_str(), text.size() + 1, record.begin());
   std::atomic_ref(environment[environment.size() - 2]).store(record.data());
-  has_work = !under_way.empty();
+  has_work = !is_ending && (!under_way.empty() || blameless_lifelines > 0);
+}
+
+void use_spare_stack() {
+  if (stack_t stack{}; ::sigaltstack(nullptr, &stack) == 0 && stack.ss_flags == SS_DISABLE) {
+    stack = {.ss_sp = spare_stack.data(), .ss_flags = 0, .ss_size = spare_stack.size()};
+    ::sigaltstack(&stack, nullptr);
+  }
 }
 
 // Returns only if the program cannot be run.
@@ -117,14 +126,20 @@ void allow_restarts() {
 
 std::shared_ptr<void> restart_after_crash(std::uint64_t work, std::int64_t epoch) {
   if (program.empty()) return nullptr;
-  if (stack_t stack{}; ::sigaltstack(nullptr, &stack) == 0 && stack.ss_flags == SS_DISABLE) {
-    stack = {.ss_sp = spare_stack.data(), .ss_flags = 0, .ss_size = spare_stack.size()};
-    ::sigaltstack(&stack, nullptr);
-  }
+  use_spare_stack();
   const auto entry = under_way.insert(under_way.end(), {work, epoch});
   update_record();
   return {nullptr, [entry](void*) { under_way.erase(entry), update_record(); }};
 }
+
+std::shared_ptr<void> restart_after_crash() {
+  if (program.empty()) return nullptr;
+  use_spare_stack();
+  ++blameless_lifelines, update_record();
+  return {nullptr, [](void*) { --blameless_lifelines, update_record(); }};
+}
+
+void forbid_restarts() { is_ending = true, has_work = false; }
 
 void restart_for_memory() {
   if (has_work) start_afresh("critical: this worker has run out of memory during a job. It starts again\n");

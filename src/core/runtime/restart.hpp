@@ -16,10 +16,14 @@ struct Crash {
 
 // Notes how this process was started. Without it, the others do nothing.
 void allow_restarts();
+// For a process that is meant to end. Call it on the loop.
+void forbid_restarts();
 
 // While the result lives, a crash starts the program afresh under the same process id. To the cluster that
 // is a crash and a restart. Call it on the loop.
 [[nodiscard]] std::shared_ptr<void> restart_after_crash(std::uint64_t work, std::int64_t epoch);
+// The same between two pieces of work, where a crash is held against none.
+[[nodiscard]] std::shared_ptr<void> restart_after_crash();
 
 // The same for a process that is about to be killed for its memory. Returns if it has no work. Any thread.
 void restart_for_memory();

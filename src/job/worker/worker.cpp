@@ -218,6 +218,7 @@ class Worker::State {
   }
 
   wire::SurvivingState fence(const wire::Fence& request) {
+    lifeline_ = restart_after_crash();
     const auto job_entry = entry_of(request.job_id());
     job_entry->enter(request.epoch());
     retire_others(request);
@@ -354,6 +355,8 @@ class Worker::State {
       for (const auto& [heard, job_id] : ended | std::views::drop(kEndedJobsKept)) {
         if (job_entries_.at(job_id)->ended) job_entries_.erase(job_id);
       }
+      const auto is_quiet = [](const auto& entry) { return now() - entry.second->heard > kOrphaned; };
+      if (std::ranges::all_of(job_entries_, is_quiet)) lifeline_.reset();
       factor_cache_.drop_unwanted(now() -
                                   std::max(Seconds(services_.settings.cache_retention_s), kLongestOutage));
     }
@@ -367,6 +370,8 @@ class Worker::State {
   scheduler::PauseMeter pause_meter_{services_.runtime, services_.settings};
   ThreadScheduler turns_;
   JobEntries job_entries_;
+  std::shared_ptr<void>
+      lifeline_;  // from a fence until all jobs have long been quiet, so between attempts too
   double bytes_flops_per_s_ = 0;
   Scope scope_;
   SessionRequests session_requests_{services_, job_entries_};
