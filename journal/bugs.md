@@ -563,3 +563,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2752 [A load case wrote x over the scales that it inherits](2752-a-load-case-wrote-x-over-the-scales-that-it-inherits.md)
 - 2753 [A model without loads could not be factored with scales](2753-a-model-without-loads-could-not-be-factored-with-scales.md)
 - 2754 [A common factor above b was skipped as a heading](2754-a-common-factor-above-b-was-skipped-as-a-heading.md)
+- 2755 [A program's own library got a LAPACK of another width](2755-a-programs-own-library-got-a-lapack-of-another-width.md)

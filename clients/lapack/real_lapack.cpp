@@ -59,25 +59,56 @@ Integers integers_beside(const void* routine) {
   return {major < 0 ? 4 : 8};
 }
 
-// Whether the linker may have dropped the caller's own LAPACK for ours, so that this one says nothing about
-// its integers. A library such as OpenBLAS may be named for its BLAS alone, and a narrow BLAS happens to
-// serve wide integers too.
-bool may_be_anothers(const void* routine, const void* caller) {
-  const Linkage program(caller);
-  const auto own_name = Linkage(routine).names(DT_SONAME);
-  bool is_linked_with_us = false, is_named = own_name.empty();
-  for (const std::string_view needed : program.names(DT_NEEDED)) {
-    if (needed.find("lapack") != needed.npos && !needed.starts_with("libfarsolve")) return false;
-    is_linked_with_us |= needed.starts_with("libfarsolve_lapack");
-    is_named = is_named || needed == own_name[0];
+bool names_a_lapack(const Linkage& linked) {
+  return std::ranges::any_of(linked.names(DT_NEEDED), [](std::string_view needed) {
+    return needed.find("lapack") != needed.npos && !needed.starts_with("libfarsolve");
+  });
+}
+
+// Of the programs and libraries that were linked with us and name no LAPACK, whoever is calling.
+struct Relinked {
+  std::vector<std::string_view> found_in;  // the name of the library that has the routine, if it has one
+  bool exist = false, all_name_it = true, all_by_gnu_ld = true;
+
+  explicit Relinked(const void* routine) : found_in(Linkage(routine).names(DT_SONAME)) {
+    const auto look = [](dl_phdr_info* loaded, std::size_t, void* self) {
+      return static_cast<Relinked*>(self)->note(Linkage(*loaded)), 0;
+    };
+    ::dl_iterate_phdr(look, this);
   }
-  return is_linked_with_us && !(is_named && (program.is_by_gnu_ld() || integers_beside(routine).bytes == 8));
+
+  void note(const Linkage& linked) {
+    const auto needed = linked.names(DT_NEEDED);
+    const auto is_ours = [](std::string_view name) { return name.starts_with("libfarsolve_lapack"); };
+    if (std::ranges::none_of(needed, is_ours) || names_a_lapack(linked)) return;
+    exist = true, all_by_gnu_ld &= linked.is_by_gnu_ld();
+    all_name_it &= found_in.empty() || std::ranges::count(needed, found_in[0]) > 0;
+  }
+};
+
+// Whether the linker may have dropped the program's own LAPACK for ours, so that this one says nothing about
+// its integers. A library such as OpenBLAS may be named for its BLAS alone, and a narrow BLAS happens to
+// serve wide integers too. GNU ld keeps a LAPACK for our sake, unless another library brings it.
+bool may_be_anothers(const void* routine, const std::string& symbol, const void* caller) {
+  const Relinked relinked(routine);
+  if (!relinked.exist) return false;
+  const auto width = integers_beside(routine).bytes;
+  const auto has_another_width = [&](const std::string& library) {
+    const void* const other = symbol_in(library.c_str(), symbol);
+    return other && integers_beside(other).bytes != width;
+  };
+  const Dl_info from = library_with(caller);
+  const void* const its_own = symbol_in(from.dli_fname, symbol);
+  const bool is_a_lapack = its_own && library_with(its_own).dli_fbase == from.dli_fbase;
+  if (is_a_lapack || names_a_lapack(Linkage(caller))) return its_own && has_another_width(from.dli_fname);
+  return !(relinked.all_name_it && (relinked.all_by_gnu_ld || width == 8)) ||
+         std::ranges::any_of(loaded_libraries(), has_another_width);
 }
 
 void* hidden_by_us(const std::string& symbol, const void* caller) {
   const char* const stated = std::getenv("FARSOLVE_LAPACK");
   if (void* const found = ::dlsym(RTLD_NEXT, symbol.c_str())) {
-    if (symbol.starts_with("LAPACKE_") || !may_be_anothers(found, caller)) return found;
+    if (symbol.starts_with("LAPACKE_") || !may_be_anothers(found, symbol, caller)) return found;
     if (!stated || !*stated) return has_guessed = true, found;
     void* const wanted = symbol_in(stated, symbol, RTLD_LOCAL);
     // Its inner calls would go to the one that is loaded.

@@ -12,6 +12,7 @@ from test_lapack import CALLERS, LIB, run, run_python
 from farsolve_lab import Cluster
 
 RELINKED = f"-L{LIB} -Wl,-rpath,{LIB} -Wl,--as-needed"
+STAND_IN = f"-L{LIB} -Wl,-rpath,{LIB} -lfarsolve_lapack -Wl,--as-needed"
 PRELOADED = f"LD_PRELOAD={LIB}/libfarsolve_lapack.so"
 SIGNS = "0 1\n0 -1\n"
 
@@ -195,6 +196,19 @@ def test_openblas_does_not_pass_for_a_lapack_that_the_linker_has_dropped(scratch
     assert run(scratch, f"{build} -fuse-ld=bfd -lopenblas; ./a.out", FARSOLVE_FROM_N=99).stdout == SIGNS
     assert run(scratch, f"{build} -fuse-ld=gold -Wl,--no-as-needed -lopenblas; ./a.out", FARSOLVE_FROM_N=99,
                FARSOLVE_LAPACK="libopenblas.so.0").stdout == SIGNS
+
+
+@pytest.mark.parametrize("linker, names_it", [("bfd", True), ("gold", True), ("gold", False)])
+def test_a_library_of_the_programs_own_gets_no_lapack_of_another_width(scratch: Path, linker: str,
+                                                                       names_it: bool) -> None:
+    def start(integers: str, lapack: str, code: int) -> subprocess.CompletedProcess[str]:
+        own = f"gfortran -shared -fPIC {integers} {CALLERS}/determinant.f90 {names_it * lapack} -o libown.so"
+        link = f"gfortran -fuse-ld={linker} -Wl,--no-as-needed ./libown.so {STAND_IN} {lapack}"
+        return run(scratch, f"{own}; {link} -Wl,--no-as-needed -lopenblas; ./a.out", code, FARSOLVE_FROM_N=99)
+
+    assert not start("-fdefault-integer-8", "-l:liblapack64.so.3", 2).stdout
+    if names_it:
+        assert start("", "-llapack", 0).stdout == SIGNS
 
 
 def either_width(flags: str) -> str:
