@@ -564,3 +564,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2753 [A model without loads could not be factored with scales](2753-a-model-without-loads-could-not-be-factored-with-scales.md)
 - 2754 [A common factor above b was skipped as a heading](2754-a-common-factor-above-b-was-skipped-as-a-heading.md)
 - 2755 [A program's own library got a LAPACK of another width](2755-a-programs-own-library-got-a-lapack-of-another-width.md)
+- 2756 [A refused parameter stopped every repeat of a sweep](2756-a-refused-parameter-stopped-every-repeat-of-a-sweep.md)

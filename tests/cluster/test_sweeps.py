@@ -144,6 +144,15 @@ def test_one_failed_frequency_stops_no_other(cluster, scratch):
     assert sorted(file.name for file in (scratch / "out").iterdir()) == ["x-0001.npy", "x-0003.npy"]
 
 
+def test_a_refused_parameter_stops_no_repetition(cluster, scratch):
+    np.save(scratch / "b.npy", b := np.ones(50))
+    options = sweep_options(scratch, [0, 1, -1], new_id(), "50 refined")
+    for _ in range(2):
+        assert cluster.run("sweep", scratch / "b.npy", **options).code == 1
+        assert results(scratch) == [answer(50, 0, b), answer(50, -1, b)]
+        (scratch / "out/x-0002.npy").unlink()
+
+
 def test_a_sweep_refuses_bad_parameters_and_spares_other_files(cluster, scratch):
     group = new_id()
     for parameters in [1, np.nan], [1j], np.ones((2, 2)), np.ones(10_001):

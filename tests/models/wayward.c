@@ -83,6 +83,7 @@ int farsolve_model_open(const void* data, size_t size, double parameter, farsolv
     return 22;
   }
   shift = parameter;
+  if (parameter > 0 && is("refined")) ++n;
   model->n = n;
   model->type = is("complex") ? FARSOLVE_COMPLEX : is("bad-type") ? 77 : FARSOLVE_REAL;
   if (is("real") || is("complex")) model->rhs_count = atoi(argument);

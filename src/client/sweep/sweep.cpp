@@ -84,7 +84,7 @@ class SweepRun {
     const std::vector<Index> wanted = take_stock();
     warn_of_other_jobs();
     // The first goes alone, so that the model is sent once, and a sweep that is refused changes no file.
-    if (!wanted.empty()) note(wanted[0], submit_within_quota(wanted[0], observer_.of_model));
+    if (!wanted.empty()) submit_the_first(wanted[0], /*has_results=*/wanted.size() < jobs_.size());
     if (folder_) folder_->set_other_results_aside();
     in_parallel(2, 2, [&](Index side) { side == 0 ? submit_the_rest(wanted) : follow_all(wanted); });
     for (Index i = 0; i < std::ssize(jobs_); ++i) {
@@ -185,6 +185,13 @@ class SweepRun {
       job = submit_under_a_free_id(i, observer);
     }
     return job.value();
+  }
+
+  // A sweep that has results is sound, so the refusal is then this parameter's alone.
+  void submit_the_first(Index i, bool has_results) {
+    const auto job = capture([&] { return submit_within_quota(i, observer_.of_model); });
+    const bool fails_alone = !job && job.error().code == Code::invalid && has_results;
+    note(i, fails_alone ? without_a_job("failed", job.error().message) : job.value());
   }
 
   // No outage is a reason to give up, and a refusal of one parameter is none to give up the others.
