@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -219,6 +220,22 @@ TEST(LowRankLadder, FollowsRoundsWithTheSameTilesWithoutThem) {
   EXPECT_EQ(std::tuple(second.method(), second.tolerance(), second.panel_width()),
             std::tuple(pb::LOW_RANK, first.tolerance(), first.panel_width()));
   EXPECT_EQ(scheduler::skeleton_levels(job, second, Settings()), 0);
+}
+
+// A known issue: cross approximation, the rounds and the tolerance each take the blame once.
+TEST(LowRankLadder, IsExpectedToFailToLeaveANearlySingularModelToTheDenseMethodWithinThreeAttempts) {
+  pb::Job job = job_of(250'000);
+  job.mutable_matrix()->mutable_computed()->set_has_points(true);
+  auto next = scheduler::next_attempt(job, 3e-4);
+  for (; next && next->method() == pb::LOW_RANK; next = scheduler::next_attempt(job)) {
+    next->set_skeleton_levels(scheduler::skeleton_levels(job, *next, Settings()));
+    next->set_compressed_bytes(kGiB);
+    next->set_outcome("too_rough");
+    *job.add_attempts() = *next;
+  }
+  ASSERT_TRUE(next);
+  EXPECT_LE(job.attempts_size(), 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(job.attempts_size(), 3), "attempts_size");
 }
 
 TEST(LowRankLadder, StartsANoisyMatrixAtItsSamplesToleranceWithoutRoundsAndNeverTightensIt) {

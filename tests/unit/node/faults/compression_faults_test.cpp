@@ -1,4 +1,6 @@
 // What compressing, and the fine copy, make of workers that are lost or slow.
+#include <gtest/gtest-spi.h>
+
 #include "core/probe.hpp"
 #include "job/worker/low_rank/factors.hpp"
 #include "tests/unit/node/cluster.hpp"
@@ -203,6 +205,24 @@ TEST_P(CompressionFaults, TheFineCopyServesLaterLoadCasesAndALostPatchIsReplaced
     EXPECT_TRUE(third.attempts(0).reused_factors());
     EXPECT_TRUE(ran("low_rank.replaced_lost_patch"));
     EXPECT_FALSE(ran("low_rank.went_on_without_fine_copy"));
+  });
+}
+
+// A known issue (journal/2605).
+TEST_P(CompressionFaults, IsExpectedToFailToTryTheFineCopyAgainAfterOneProductHasFailed) {
+  cluster.run([&] {
+    Index later_sums = 0;
+    cluster.world.links().set_filter([&](const Address&, const Address&, Packet& packet) {
+      const std::uint64_t sum = message_kind<job::wire::SumPatches>();
+      if (packet.header.size() > sizeof sum && std::memcmp(&packet.header[1], &sum, sizeof sum) == 0)
+        ran("low_rank.went_on_without_fine_copy") ? void(++later_sums) : void(packet.header[1] ^= 1);
+      return true;
+    });
+    submit(system);
+    EXPECT_EQ(ended().state(), pb::SOLVED);
+    EXPECT_TRUE(ran("low_rank.went_on_without_fine_copy"));
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(later_sums, 0), "later_sums");
+    cluster.world.links().set_filter({});
   });
 }
 
