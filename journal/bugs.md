@@ -565,3 +565,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2754 [A common factor above b was skipped as a heading](2754-a-common-factor-above-b-was-skipped-as-a-heading.md)
 - 2755 [A program's own library got a LAPACK of another width](2755-a-programs-own-library-got-a-lapack-of-another-width.md)
 - 2756 [A refused parameter stopped every repeat of a sweep](2756-a-refused-parameter-stopped-every-repeat-of-a-sweep.md)
+- 3001 [A test blamed small jobs for a slow machine](3001-a-test-blamed-small-jobs-for-a-slow-machine.md)
