@@ -546,6 +546,7 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2901 [One x answered two versions of a model](2901-one-x-answered-two-versions-of-a-model.md)
 - 2902 [A worker that crashed between two attempts stayed down](2902-a-crash-between-two-attempts.md)
 - 2903 [Weak workers still failed a sound model](2903-weak-workers-still-failed-a-sound-model.md)
+- 2904 [Needless recoveries, and two slow tests, on an overloaded machine](2904-needless-recoveries-on-an-overloaded-machine.md)
 - 2461 [One holder's exit evicted another's matrix](2461-one-holders-exit-evicted-anothers-matrix.md)
 - 2462 [A test of small jobs was a toss of a coin](2462-a-test-of-small-jobs-was-a-toss-of-a-coin.md)
 - 2463 [A loop of p?gesv on unaligned submatrices stopped on full disks](2463-a-loop-of-p-gesv-on-unaligned-submatrices-stopped-on-full-disks.md)
