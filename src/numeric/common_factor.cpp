@@ -5,14 +5,12 @@
 #include <numeric>
 #include <utility>
 
-#include "numeric/range.hpp"
-
 namespace farsolve::numeric {
 namespace {
 
 constexpr std::size_t kNeighbours = 8, kTries = 12;
-constexpr double kNoise = 4 * kEpsilon;  // that a few multiplications leave
-constexpr double kMostUnits = 1e12;      // beyond this, any number is a multiple within that noise
+constexpr double kRoundings = 4;     // times the noise of each, as a few multiplications leave
+constexpr double kMostUnits = 1e12;  // beyond this, any number is a multiple within that noise
 
 struct Inexact {
   Wide value, error;
@@ -29,15 +27,18 @@ Inexact common_divisor(Inexact larger, Inexact smaller) {
 }
 
 // Their differences are smaller multiples than they are, and so show it sooner.
-double factor_of_neighbours(std::span<const double> numbers) {
-  const Wide error = kEpsilon * numbers.back();
+double factor_of_neighbours(std::span<const double> numbers, double noise) {
+  const Wide error = noise * numbers.back();
   std::vector<Wide> multiples{Wide(numbers.back()) - numbers.front(), numbers.back()};
   for (std::size_t k = 1; k < numbers.size(); ++k) multiples.push_back(Wide(numbers[k]) - numbers[k - 1]);
   std::ranges::sort(multiples);
   Inexact factor{0, 0};
   for (const Wide multiple : multiples) factor = common_divisor({multiple, error}, factor);
-  const auto is_multiple = [&](Wide x) { return std::abs(std::remainder(x, factor.value)) <= kNoise * x; };
-  return numbers.back() < kMostUnits * factor.value && std::ranges::all_of(numbers, is_multiple)
+  const auto is_multiple = [&](Wide x) {
+    return std::abs(std::remainder(x, factor.value)) <= kRoundings * noise * x;
+  };
+  return numbers.back() < kMostUnits * (kEpsilon / noise) * factor.value &&
+                 std::ranges::all_of(numbers, is_multiple)
              ? double(factor.value)
              : 0;
 }
@@ -52,7 +53,7 @@ bool are_simple_fractions(std::span<const double> numbers, double factor) {
 
 }  // namespace
 
-double common_factor(std::span<const double> magnitudes) {
+double common_factor(std::span<const double> magnitudes, double noise) {
   std::vector<double> apart;
   std::ranges::unique_copy(magnitudes, std::back_inserter(apart),
                            [](double a, double b) { return std::abs(b - a) < b / kMostUnits; });
@@ -67,7 +68,7 @@ double common_factor(std::span<const double> magnitudes) {
   stretches.resize(std::min(stretches.size(), kTries));
   std::vector<double> found;
   for (const std::span<const double> stretch : stretches) {
-    if (const double factor = factor_of_neighbours(stretch);
+    if (const double factor = factor_of_neighbours(stretch, noise);
         std::isnormal(factor) && !are_simple_fractions(stretch, factor))
       found.push_back(factor);
   }
@@ -82,7 +83,7 @@ bool is_power_of(double base, double factor) {
   return std::abs(std::remainder(std::log(factor) / std::log(base), 1)) < 1e-12;
 }
 
-double without_factor(double number, double factor) {
+double without_factor(double number, double factor, double noise) {
   if (factor == 1) return number;
   const double quotient = number / factor;
   const double binary =
@@ -91,13 +92,15 @@ double without_factor(double number, double factor) {
   double decimal = quotient;
   std::from_chars(text, std::to_chars(text, std::end(text), quotient, std::chars_format::scientific, 11).ptr,
                   decimal);
-  const auto is_near = [&](double x) { return std::abs(x - quotient) <= kNoise * std::abs(quotient); };
+  const auto is_near = [&](double x) {
+    return std::abs(x - quotient) <= kRoundings * noise * std::abs(quotient);
+  };
   return is_near(binary) ? binary : is_near(decimal) ? decimal : quotient;
 }
 
-std::vector<double> without_factor(std::span<const double> numbers, double factor) {
+std::vector<double> without_factor(std::span<const double> numbers, double factor, double noise) {
   std::vector<double> restored;
-  for (const double number : numbers) restored.push_back(without_factor(number, factor));
+  for (const double number : numbers) restored.push_back(without_factor(number, factor, noise));
   return restored;
 }
 

@@ -10,6 +10,8 @@
 #include <set>
 #include <tuple>
 
+#include "numeric/former_singles.hpp"
+
 namespace farsolve::numeric {
 namespace {
 
@@ -72,13 +74,29 @@ bool begins_with_short_ones(std::span<const double> numbers, std::size_t fewest)
   return short_ones >= fewest && 4 * short_ones >= 3 * seen.size();
 }
 
+constexpr std::array kStarts{0., 0.29, 0.53, 0.83};
+
+bool were_singles(std::span<const double> numbers) {
+  std::vector<double> magnitudes;
+  for (const double share : kStarts) {
+    const auto rest = numbers.subspan(std::size_t(share * double(numbers.size())));
+    const std::size_t enough = magnitudes.size() + 2 * kSampled;
+    for (std::size_t k = 0; k < std::min(rest.size(), kMostSearched) && magnitudes.size() < enough; ++k) {
+      if (std::isnormal(rest[k])) magnitudes.push_back(std::abs(rest[k]));
+    }
+  }
+  std::ranges::sort(magnitudes);
+  return factor_of_former_singles({magnitudes.begin(), std::ranges::unique(magnitudes).begin()}) > 0;
+}
+
 }  // namespace
 
 bool looks_rounded(std::span<const double> numbers) {
-  return std::ranges::any_of(std::array{0., 0.29, 0.53, 0.83}, [&](double share) {
+  const auto has_short_ones_from = [&](double share) {
     return begins_with_short_ones(numbers.subspan(std::size_t(share * double(numbers.size()))),
                                   share == 0 ? 1 : kSampled / 2);
-  });
+  };
+  return std::ranges::any_of(kStarts, has_short_ones_from) || were_singles(numbers);
 }
 
 struct Formats::Number {

@@ -8,7 +8,7 @@
 namespace farsolve::numeric {
 
 // Whether most numbers, in one of a few small samples, have fewer digits than float64, and are not just
-// integers. It takes microseconds.
+// integers, or were float32's. It takes a tenth of a millisecond.
 bool looks_rounded(std::span<const double> numbers);
 
 struct LastDigit {

@@ -39,20 +39,56 @@ bool is_stencil(std::span<const NearMisses::Term> terms, Index diagonal) {
          });
 }
 
+struct Balance {
+  explicit Balance(std::span<const NearMisses::Term> group) : count(group.size()) {
+    for (const NearMisses::Term& term : group)
+      sum += term.value, reach += term.unit / 2, largest = std::max<Wide>(largest, std::abs(term.value));
+  }
+
+  bool is_exact() const { return count >= 3 && std::abs(sum) <= 1e-14 * largest; }
+  bool can_tell() const { return count >= 3 && 300 * reach <= largest; }
+  bool is_missed() const { return can_tell() && std::abs(sum) < reach && !is_exact(); }
+
+  std::size_t count;
+  Wide sum = 0, reach = 0, largest = 0;
+};
+
+// So few numbers may pass for having a fixed last place. But one that ends in a zero there may have been
+// rounded to as many digits as a smaller one.
+void allow_for_floating_point(std::span<NearMisses::Term> group) {
+  const auto decade = [](const NearMisses::Term& term) {
+    return std::floor(std::log10(std::abs(term.value)));
+  };
+  for (NearMisses::Term& term : group) {
+    const auto shows_it = [&](const NearMisses::Term& other) {
+      return other.unit == term.unit && decade(other) < decade(term) && is_long(other);
+    };
+    if (std::ranges::any_of(group, shows_it) && std::abs(std::remainder(term.value / term.unit, 10)) < 1e-3)
+      term.unit *= 10;
+  }
+}
+
+double miss_along(std::span<const NearMisses::Term> terms, Index diagonal) {
+  for (Index stride = 1; stride <= kMostUnknownsOfNode; ++stride) {
+    std::vector<NearMisses::Term> group(terms.begin(), terms.end());
+    std::erase_if(group, [&](const NearMisses::Term& term) { return (term.place - diagonal) % stride != 0; });
+    allow_for_floating_point(group);
+    if (const Balance balance(group); balance.is_missed()) return double(balance.sum);
+  }
+  return 0;
+}
+
 }  // namespace
 
 bool NearMisses::is_missed_by(std::span<const Term> group) {
-  Wide sum = 0, reach = 0, largest = 0;
-  for (const Term& term : group)
-    sum += term.value, reach += term.unit / 2, largest = std::max<Wide>(largest, std::abs(term.value));
-  balanced_groups_ += group.size() >= 3 && std::abs(sum) <= 1e-14 * largest;
-  if (group.size() < 3 || 300 * reach > largest) return false;
-  by_chance_ += double(reach / largest);
-  return std::abs(sum) < reach && std::abs(sum) > 1e-14 * largest;
+  const Balance balance(group);
+  balanced_groups_ += balance.is_exact();
+  if (balance.can_tell()) by_chance_ += double(balance.reach / balance.largest);
+  return balance.is_missed();
 }
 
 // One direction's forces lie at equal distances. In any other order, a beam's are still three.
-void NearMisses::add(std::vector<Term> terms, Index diagonal) {
+double NearMisses::add(std::vector<Term> terms, Index diagonal) {
   double coarsest = 0, logarithms = 0;
   for (const Term& term : terms) coarsest = std::max(coarsest, term.unit);
   std::erase_if(terms, [&](const Term& term) { return std::abs(term.value) < coarsest; });
@@ -64,7 +100,8 @@ void NearMisses::add(std::vector<Term> terms, Index diagonal) {
     const bool is_in_ratio = have_simple_ratio(others);
     in_ratio_ += is_in_ratio, long_ += !is_in_ratio && std::ranges::count_if(others, is_long) >= 3;
   }
-  if (!seen_.insert(float(logarithms)).second) return;  // it repeats another column
+  const double own_miss = miss_along(terms, diagonal);
+  if (!seen_.insert(float(logarithms)).second) return own_miss;  // it repeats another column
 
   bool misses = false;
   for (Index stride = 1; stride <= kMostUnknownsOfNode; ++stride) {
@@ -78,6 +115,7 @@ void NearMisses::add(std::vector<Term> terms, Index diagonal) {
     }
   }
   misses_ += misses;
+  return own_miss;
 }
 
 bool NearMisses::show_rounding() const {

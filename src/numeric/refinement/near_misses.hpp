@@ -18,8 +18,9 @@ class NearMisses {
     double value, unit;
   };
 
-  // A column's entries that are not zero.
-  void add(std::vector<Term> terms, Index diagonal);
+  // A column's entries that are not zero. Returns by how much the forces along its own unknown miss, if that
+  // is so near. It acts like a spring to the ground.
+  double add(std::vector<Term> terms, Index diagonal);
   // They miss more often than chance explains. A regular mesh has too few different columns for that, and
   // shows it by long numbers in no simple ratio. What an exact difference stencil misses is a term on its
   // diagonal.

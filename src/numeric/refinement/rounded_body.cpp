@@ -6,6 +6,7 @@
 
 #include "core/median.hpp"
 #include "numeric/common_factor.hpp"
+#include "numeric/refinement/forward_error.hpp"
 #include "numeric/refinement/line_sums.hpp"
 #include "numeric/refinement/near_misses.hpp"
 #include "numeric/refinement/null_vector.hpp"
@@ -183,6 +184,20 @@ struct Side {
   }
 };
 
+// The members of a regular mesh are rounded alike, so their columns' misses add up, where others' cancel.
+class CommonMiss {
+ public:
+  // With the share of the softest motion that the column's unknown has.
+  void add(Wide miss, double share) {
+    sum_ += miss * share, squares_ += std::norm(miss * share), shares_ += share;
+  }
+  // That they give this motion, unless chance explains it.
+  double stiffness() const { return sum_ * sum_ > 9 * squares_ ? double(std::abs(sum_) / shares_) : 0; }
+
+ private:
+  Wide sum_ = 0, squares_ = 0, shares_ = 0;
+};
+
 template <Entry E>
 class Inspection {
  public:
@@ -326,6 +341,13 @@ class Inspection {
     return norm2<E>(motion.trial().y) / norm2<E>(motion.trial().c);
   }
 
+  // It may have stiffened the softest motion, or softened it.
+  bool moves_x(double stiffness) const {
+    if (stiffness * compliance_ < kWorthMeasuring * kUndetermined) return false;
+    return stiffness * (system_.low_precision() ? compliance_under(motions_.load) : motions_.compliance) >=
+           kUndetermined;
+  }
+
   // A gap among the motions suggests a free one, unless it is a cantilever's and its numbers are exact.
   // Without a gap, the forces must show their rounding.
   std::optional<double> held_by_rounded_forces() const {
@@ -333,6 +355,7 @@ class Inspection {
     if (!may_be_slender(motions_)) return has_gap_ ? held_by_last_digits() : std::nullopt;
     NearMisses misses;
     std::vector<Wide> variances(motions_.next.size()), weights(variances);
+    std::array<CommonMiss, kRealsIn<E>> common;
     system_.compute([&] {
       for (Index k = 0; const auto& [j, drawn] : columns_.is_drawn) {
         for (Index part = 0; part < kRealsIn<E>; ++part) {
@@ -344,7 +367,8 @@ class Inspection {
                               std::norm(load[i] * motion[j]);
             weights[m] += std::norm(motion[j]) / kRealsIn<E>;
           }
-          misses.add(std::move(terms), j);
+          const Wide miss = misses.add(std::move(terms), j) * rows_.scales[j] * columns_.scales[j];
+          common[part].add(miss, rows_.motion[j] * columns_.motion[j]);
         }
         ++k;
       }
@@ -354,6 +378,8 @@ class Inspection {
         misses.are_ruled_out() &&
         std::ranges::adjacent_find(motions_.compliances, is_wider) == motions_.compliances.end();
     if (has_gap_ ? is_cantilever : !misses.show_rounding()) return {};
+    const double springs = std::max(common.front().stiffness(), common.back().stiffness());
+    if (misses.show_rounding() && moves_x(springs)) return springs;
     // Bending may be softer still than the free motion.
     for (std::size_t m = 0; m < variances.size() && misses.show_rounding(); ++m) {
       const double stiffness = 2 * kDeviations * double(std::sqrt(variances[m] / weights[m]));

@@ -6,6 +6,7 @@
 #include "core/digits.hpp"
 #include "core/probe.hpp"
 #include "numeric/common_factor.hpp"
+#include "numeric/former_singles.hpp"
 #include "numeric/last_digits.hpp"
 #include "numeric/refinement/null_vector.hpp"
 
@@ -45,15 +46,19 @@ bool went_through_float32(std::span<const double> sample) {
          4 * std::ranges::count_if(sample, fills_one) > std::ssize(sample);
 }
 
+double rounded_to(int digits, double number) {
+  char text[32];
+  std::from_chars(text,
+                  std::to_chars(text, std::end(text), number, std::chars_format::scientific, digits - 1).ptr,
+                  number);
+  return number;
+}
+
 // A matrix may repeat a few numbers, and exact ones such as 10¹⁰ fill a float32 too.
 bool are_computed_singles(std::span<const double> sample) {
   std::set<double> long_ones;
   for (const double number : sample) {
-    char text[32];
-    double typed = 0;
-    std::from_chars(text, std::to_chars(text, std::end(text), number, std::chars_format::scientific, 5).ptr,
-                    typed);
-    if (typed != number) long_ones.insert(std::scalbn(std::abs(number), -std::ilogb(number)));
+    if (rounded_to(6, number) != number) long_ones.insert(std::scalbn(std::abs(number), -std::ilogb(number)));
   }
   return long_ones.size() >= kEnoughSingles && went_through_float32(sample);
 }
@@ -100,18 +105,49 @@ double power_of_ten_beside_singles(std::span<const double> sample) {
 struct Origin {
   Formats formats{std::span<const double>()};
   double factor = 1;
+  double noise = kEpsilon;    // that they have got since
+  bool were_singles = false;  // in place of the formats, since that noise may be far more
+
+  bool empty() const { return formats.empty() && !were_singles; }
+  double unit_of(double magnitude) const {
+    if (were_singles) return unit_of_former_single(magnitude / factor) * factor;
+    const double earlier = without_factor(magnitude, factor, noise);
+    return std::isnormal(earlier) ? formats.last_digit_of(earlier).unit * factor : 0;
+  }
 };
 
-Origin origin_of(std::span<const double> loads) {
+bool are_whole_or_halved(std::span<const double> sample, double unit) {
+  return std::ranges::all_of(sample, [](double x) { return x == std::floor(x); }) ||
+         (unit > 0 && is_power_of(2, unit) && unit < 0.75);
+}
+
+// Where only some of the loads were rounded, or all were printed after a change of units.
+Origin hidden_origin_of(std::vector<double> sample) {
+  const std::vector<double> magnitudes = magnitudes_of(sample);
+  if (follow_a_polynomial(sample)) return {};
+  if (const double factor = factor_of_former_singles(magnitudes); factor > 0)
+    return {.factor = factor, .were_singles = true};
+  for (const double noise : {kEpsilon, kNoiseOfText}) {
+    const double unit = common_factor(magnitudes, noise), factor = unit * 1e12;
+    if (are_whole_or_halved(sample, unit)) return {};
+    if (!std::isnormal(factor)) continue;
+    const std::vector<double> earlier = without_factor(sample, factor, noise);
+    if (are_computed_decimals(earlier)) return {Formats(magnitudes_of(earlier)), factor, noise};
+  }
+  const std::size_t long_ones = std::erase_if(sample, [](double x) { return rounded_to(10, x) != x; });
+  if (long_ones > 0 && sample.size() >= long_ones && are_computed_decimals(sample))
+    return {Formats(magnitudes_of(sample))};
+  return {};
+}
+
+Origin plain_origin_of(std::span<const double> loads) {
   const std::vector<double> sample = sample_of(loads), magnitudes = magnitudes_of(sample);
   if (looks_rounded(loads) && (are_computed_decimals(sample) || went_through_float32(sample)))
     return {Formats(magnitudes)};
   if (const double power = power_of_ten_beside_singles(magnitudes); power > 0 && !follow_a_polynomial(sample))
     return {Formats(magnitudes_of(without_factor(sample, power))), power};
   const double unit = common_factor(magnitudes);
-  if (std::ranges::all_of(sample, [](double x) { return x == std::floor(x); }) ||
-      (unit > 0 && is_power_of(2, unit) && unit < 0.75) || follow_a_polynomial(sample))
-    return {};
+  if (are_whole_or_halved(sample, unit) || follow_a_polynomial(sample)) return {};
   Origin coarsest;
   double coarsest_unit = 0;
   // The powers keep them from being whole. A power of ten leaves only noise, which any other removes.
@@ -127,6 +163,15 @@ Origin origin_of(std::span<const double> loads) {
       coarsest = {formats, factor}, coarsest_unit = last;
   }
   return coarsest;
+}
+
+Origin origin_of(std::span<const double> loads) {
+  const std::vector<double> sample = sample_of(loads);
+  const Origin plain = plain_origin_of(loads), hidden = hidden_origin_of(sample);
+  const auto is_far_coarser = [&](double x) {
+    return hidden.unit_of(std::abs(x)) > 10 * plain.unit_of(std::abs(x));
+  };
+  return 3 * std::ranges::count_if(sample, is_far_coarser) >= std::ssize(sample) ? hidden : plain;
 }
 
 template <Entry E>
@@ -191,25 +236,31 @@ class Inspection {
   }
 
   // A product with a unit vector is exact, and so are the scales.
-  bool matrix_went_through_float32() const {
+  bool matrix_went_through_float32() {
     const auto units = Matrix<E>::zeros(n_, std::min(n_, kSampledColumns));
     for (Index k = 0; k < units.cols; ++k) units(k * n_ / units.cols, k) = 1;
-    const Matrix<E> columns = system_.multiply(units, Summation::working).signed_sum;
-    bool are_singles = false;
-    system_.compute([&] {
-      std::vector<double> sample;
-      Vector<E> column(n_);
-      for (Index k = 0; k < units.cols; ++k) {
-        for (Index i = 0; i < n_; ++i)
-          column[i] = E(widened(columns(i, k)) * wide_power_of_two(-system_.scaling.row_exponents[i]));
-        std::ranges::copy(sample_of(as_reals(std::span(column))), std::back_inserter(sample));
-      }
-      are_singles = are_computed_singles(sample);
-    });
-    return are_singles;
+    columns_ = system_.multiply(units, Summation::working).signed_sum;
+    bool found = false;
+    system_.compute([&] { found = are_singles([](Index, E) { return true; }); });
+    return found;
   }
 
-  // They may have been added later, in float64. So no row counts for far more than the usual ones.
+  // Those of the sampled entries that count, given their row and what its scale makes of them.
+  bool are_singles(const auto& counts) const {
+    std::vector<double> sample;
+    Vector<E> column(n_);
+    for (Index k = 0; k < columns_.cols; ++k) {
+      for (Index i = 0; i < n_; ++i) {
+        const E entry = counts(i, columns_(i, k)) ? columns_(i, k) : 0;
+        column[i] = E(widened(entry) * wide_power_of_two(-system_.scaling.row_exponents[i]));
+      }
+      std::ranges::copy(sample_of(as_reals(std::span(column))), std::back_inserter(sample));
+    }
+    return are_computed_singles(sample) || factor_of_former_singles(magnitudes_of(sample)) > 0;
+  }
+
+  // They may have been added later, in float64. So no row counts for far more than the usual ones, unless the
+  // large entries of such rows are float32's too, as in other units.
   void leave_out_penalties(Vector<E>& roots) const {
     const std::vector<int>& exponents = system_.scaling.row_exponents;
     std::vector<Wide> sizes;
@@ -218,9 +269,12 @@ class Inspection {
     }
     if (sizes.empty()) return;
     std::ranges::sort(sizes);
-    for (Index i = 0; i < n_; ++i)
-      roots[i] = double(
-          std::min<Wide>(modulus(roots[i]), 100 * sizes[sizes.size() / 3] * wide_power_of_two(exponents[i])));
+    const auto most = [&](Index i) {
+      return 100 * sizes[sizes.size() / 3] * wide_power_of_two(exponents[i]);
+    };
+    if (are_singles([&](Index i, E entry) { return modulus(roots[i]) > most(i) && modulus(entry) > 0.01; }))
+      return;
+    for (Index i = 0; i < n_; ++i) roots[i] = double(std::min<Wide>(modulus(roots[i]), most(i)));
   }
 
   // A row's error goes with the root of the sum of its terms' squares. Their sum with random signs is about
@@ -263,12 +317,11 @@ class Inspection {
       b[i] = E(widened(trial.c[i]) * (trial.unit * wide_power_of_two(-system_.scaling.row_exponents[i])));
     const std::span<double> numbers = as_reals(std::span(b));
     if (!may_be_rounded_loads(numbers)) return {};
-    const auto [formats, factor] = origin_of(numbers);
-    if (formats.empty()) return {};
+    const Origin origin = origin_of(numbers);
+    if (origin.empty()) return {};
     double largest = 0, coarsest = 0;
     for (double& number : numbers) {
-      const double earlier = without_factor(std::abs(number), factor);
-      const double unit = std::isnormal(earlier) ? formats.last_digit_of(earlier).unit * factor : 0;
+      const double unit = origin.unit_of(std::abs(number));
       largest = std::max(largest, std::abs(number)), coarsest = std::max(coarsest, unit);
       number = unit * (kDeviations / std::sqrt(12.));
     }
@@ -369,6 +422,7 @@ class Inspection {
   const std::span<const Candidate<E>> candidates_;
   std::vector<RoundedLoad> found_;
   std::vector<Suspect> suspects_;
+  Matrix<E> columns_;  // a few of R·A
 };
 
 }  // namespace
@@ -376,7 +430,8 @@ class Inspection {
 bool may_be_rounded_loads(std::span<const double> loads) {
   if (looks_rounded(loads)) return true;
   const std::vector<double> magnitudes = magnitudes_of(sample_of(loads));
-  return common_factor(magnitudes) > 0 || power_of_ten_beside_singles(magnitudes) > 0;
+  return common_factor(magnitudes) > 0 || power_of_ten_beside_singles(magnitudes) > 0 ||
+         !hidden_origin_of(sample_of(loads)).empty();
 }
 
 template <Entry E>

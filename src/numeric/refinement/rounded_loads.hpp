@@ -14,7 +14,7 @@ struct RoundedLoad {
   std::string moving = {};  // from describe_null_vector()
 };
 
-// Whether they are short, or were before a change of units. It takes microseconds.
+// Whether they are short, or were before a change of units. It takes under a millisecond.
 bool may_be_rounded_loads(std::span<const double> loads);
 
 // Short loads that may decide x take twelve solves and some passes, however many they are. Others take none.

@@ -1,5 +1,5 @@
 // Slender frames bend almost as easily as rounding lets them turn, and their rows do not sum to zero.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/unit/numeric/refinement/short_numbers.hpp"
 
@@ -68,16 +68,66 @@ TEST(ShortNumbers, DoNotHoldAFrameThatCanTurnOrSlide) {
   }
 }
 
+Problem regular_beam_on_a_pin(Seed seed) {
+  const Problem beam = network(3 * order_for(seed), 0, seed);
+  for (Index p = 1; p < beam.n / 3; ++p)
+    add_member(beam, p - 1, p, 1 + std::sin(double(seed)) / 2, 1.13e9, 1.75e7);
+  return held_at(beam, {0, 1}, false);
+}
+
 TEST(ShortNumbers, DoNotHoldAFrameOfEqualMembers) {
   for (const char* form : {"{:.5e}", "single"}) {
-    const auto draw = [&](Seed seed) {
-      const Problem beam = network(3 * order_for(seed), 0, seed);
-      for (Index p = 1; p < beam.n / 3; ++p)
-        add_member(beam, p - 1, p, 1 + std::sin(double(seed)) / 2, 1.13e9, 1.75e7);
-      return saved_as(form, held_at(beam, {0, 1}, false));
-    };
+    const auto draw = [&](Seed seed) { return saved_as(form, regular_beam_on_a_pin(seed)); };
     EXPECT_EQ(count_of_others(false, fmt::format("a regular beam on a pin, as {}", form), draw), 0) << form;
   }
+  // Their diagonals have a digit more before the point than the forces beside them.
+  for (const Seed seed : {3103, 3130})
+    EXPECT_NE(verdict_on(saved_as("{:.5e}", regular_beam_on_a_pin(seed)), seed), Verdict::solved) << seed;
+}
+
+// Every member's numbers are rounded alike, so their errors add up. They move x by under 5%, or over 15%.
+Problem simply_supported(bool is_sound, Seed seed) {
+  for (std::mt19937_64 random(seed);;) {
+    const Index nodes = 20 + Index(random() % 60);
+    const Problem beam = network(3 * nodes, 0, seed);
+    const double length = 0.2 + double(random() >> 11) * 0x1p-53;
+    for (Index p = 1; p < nodes; ++p) add_member(beam, p - 1, p, length, 1.13e9, 1.75e7);
+    const Problem held = held_at(beam, {0, 1, beam.n - 2}, false);
+    for (Index i = 0; i < held.n; ++i) held.b(i, 0) = i % 3 == 1 && i > 1 && i < held.n - 2;
+    const auto solve = [&] {
+      return climb_ladder(held, {.low_rank = false, .entry_errors = {.scrutiny = Scrutiny::none}}).x;
+    };
+    const Matrix<double> x = solve();
+    saved_as("{:.6e}", held);
+    const double off = distance<double>(solve(), x) / max_abs<double>(x);
+    if (is_sound ? off < 0.05 : off > 0.15) return held;
+  }
+}
+
+TEST(ShortNumbers, OfABeamOfEqualMembersAreRefusedOnlyIfTheyMoveX) {
+  for (const bool is_sound : {false, true}) {
+    const auto draw = [&](Seed seed) { return simply_supported(is_sound, seed); };
+    const std::string name = fmt::format("a simply supported beam, sound: {}", is_sound);
+    EXPECT_LE(count_of_others(is_sound, name, draw), is_sound ? 1 : 0) << name;  // that of the next test
+  }
+  for (const Seed seed : {2002, 2016, 2050})
+    EXPECT_NE(verdict_on(simply_supported(false, seed), seed), Verdict::solved) << seed;
+}
+
+TEST(RoundedBeam, IsExpectedToFailToBeSolvedWhereItsErrorsHappenToCancel) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict_on(simply_supported(true, 4), 4), Verdict::solved), "verdict_on");
+}
+
+// It has the bits of an exact one with masses.
+TEST(RoundedBeam, IsExpectedToFailToBeToldFromAWholeOne) {
+  const Problem beam = simply_supported(false, 2043);
+  ASSERT_EQ(beam.a(4, 4), 513'327'700);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict_on(beam, 2043), Verdict::solved), "verdict_on");
+}
+
+TEST(RoundedBeam, IsExpectedToFailToBeToldFromAWholeOneOnAPin) {
+  const Problem beam = saved_as("{:.5e}", regular_beam_on_a_pin(3097));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict_on(beam, 3097), Verdict::solved), "verdict_on");
 }
 
 // The first bends as easily as it slides. The second's numbers are multiples of 0.02.

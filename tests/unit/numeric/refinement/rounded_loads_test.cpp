@@ -148,6 +148,93 @@ TEST(RoundedNumbers, OfAMatrixThatWentThroughFloat32AreRefusedOnlyIfTheyDecideX)
   }
 }
 
+// What happens to short numbers later, before they reach us.
+struct Disguise {
+  double factor;
+  const char* form;
+  Index rows_per_exact_one = kAll;
+
+  std::string name() const {
+    return fmt::format("times {} as {}, with {} exact rows in 24", factor, form, 24 / rows_per_exact_one);
+  }
+  double of(double exact, double rounded, Index row) const {
+    return std::stod(
+        fmt::format(fmt::runtime(form), factor * ((row + 1) % rows_per_exact_one ? rounded : exact)));
+  }
+};
+
+constexpr Disguise kDisguises[] = {{1000, "{}"},      {2.1e11, "{}"},    {1, "{:.10e}"}, {1, "{:.15e}"},
+                                   {1e-3, "{:.12e}"}, {9.81, "{:.14e}"}, {1, "{}", 8},   {1, "{}", 3}};
+
+TEST(RoundedNumbers, OfAMatrixThatHidesItsFloat32AreRefusedOnlyIfTheyDecideX) {
+  for (const Disguise& disguise : kDisguises) {
+    for (const bool is_sound : {false, true}) {
+      const auto draw = [&](std::uint64_t seed) {
+        const Problem problem = aimed(is_sound ? "random" : "condition-1e12", seed);
+        for (Index i = 0; i < problem.n; ++i) {
+          for (Index j = 0; j < problem.n; ++j)
+            problem.a(i, j) = disguise.of(problem.a(i, j), float(problem.a(i, j)), i);
+        }
+        return problem;
+      };
+      const std::string name = fmt::format("a float32 matrix {}, sound: {}", disguise.name(), is_sound);
+      EXPECT_EQ(count_of_others(is_sound, name, draw), 0) << name;
+    }
+  }
+}
+
+TEST(RoundedNumbers, OfAFloat32MatrixInMixedUnitsAreRefusedOnlyIfTheyDecideX) {
+  for (const bool is_sound : {false, true}) {
+    const auto draw = [&](std::uint64_t seed) {
+      const Index n = order_for(seed);
+      const Problem part(is_sound ? "random" : "condition-1e12", n, seed), rest("random", n, seed + 1);
+      Problem both = network(2 * n, 0, seed);
+      for (Index i = 0; i < n; ++i) {
+        for (Index j = 0; j < n; ++j)
+          both.a(i, j) = 2.1e11 * part.a(i, j), both.a(n + i, n + j) = rest.a(i, j);
+      }
+      return both.aim_at(gaussian(both.n, 1, seed)), saved_as("single", both);
+    };
+    const std::string name = fmt::format("a float32 matrix in mixed units, sound: {}", is_sound);
+    EXPECT_EQ(count_of_others(is_sound, name, draw), 0) << name;
+  }
+}
+
+TEST(RoundedNumbers, OfLoadsThatHideTheirDigitsAreRefusedOnlyIfTheyDecideX) {
+  for (const Disguise& disguise : kDisguises) {
+    for (const bool is_single : {false, true}) {
+      for (const bool is_sound : {false, true}) {
+        const auto draw = [&](std::uint64_t seed) {
+          Problem problem(is_sound ? "random" : "condition-1e12", 150 + order_for(seed) / 4, seed);
+          problem.aim_at(gaussian(problem.n, 1, seed));
+          for (Index i = 0; i < problem.n; ++i) {
+            double& load = problem.b(i, 0);
+            load = disguise.of(load, is_single ? float(load) : std::stod(fmt::format("{:.6e}", load)), i);
+          }
+          return problem;
+        };
+        const std::string name =
+            fmt::format("loads {}, single: {}, sound: {}", disguise.name(), is_single, is_sound);
+        EXPECT_EQ(count_of_others(is_sound, name, draw), 0) << name;
+      }
+    }
+  }
+}
+
+TEST(ExactNumbers, OfAnIllConditionedMatrixAreNotTakenForHiddenFloat32) {
+  for (const char* form : {"{}", "{:.13e}", "{:.7f}", "{:.6e}", "{:.8e}"}) {
+    for (const double factor : {1., 1000.}) {
+      const auto draw = [&](std::uint64_t seed) {
+        Problem problem = saved_as(form, Problem("condition-1e8", order_for(seed), seed));
+        for (double& entry : problem.stored.buffer().as<double>()) entry *= factor;
+        return problem.aim_at(gaussian(problem.n, 1, seed)), problem;
+      };
+      const std::string name = fmt::format("an exact matrix as {} times {}", form, factor);
+      EXPECT_EQ(count_of_others(true, name, draw), 0) << name;
+    }
+  }
+}
+
 TEST(ExactNumbers, OfAStiffBeamThatFillAFloat32AreSolved) {
   Problem beam = network(300, 0, 1);
   for (Index i = 0; i < beam.n; ++i) {
