@@ -6,9 +6,20 @@ include(cmake/c_library.cmake)
 add_library(farsolve_static STATIC $<TARGET_OBJECTS:c_objects>)
 set_target_properties(farsolve_static PROPERTIES OUTPUT_NAME farsolve)
 
-add_library(stand_in OBJECT clients/stand_in/factors.cpp clients/stand_in/marks.cpp clients/stand_in/memory_search.cpp
-            clients/stand_in/linkage.cpp clients/stand_in/room.cpp)
-target_include_directories(stand_in PUBLIC .)
+# The stand-ins have the service's verdict, for a matrix that they leave to the real library.
+file(GLOB stand_in_sources CONFIGURE_DEPENDS clients/stand_in/*.cpp)
+set(from_core buffer digits error memory_limit probe)
+set(from_numeric common_factor former_singles last_digits)
+set(from_refinement answer condition corrector directions forward_error gate line_sums near_misses noise_lines
+    null_vector refinement rough_factors rounded_body rounded_loads soft_motions)
+foreach(folder core numeric numeric/refinement)
+  get_filename_component(layer ${folder} NAME)
+  list(TRANSFORM from_${layer} REPLACE "(.+)" "src/${folder}/\\1.cpp")
+  list(APPEND stand_in_sources ${from_${layer}})
+endforeach()
+add_library(stand_in OBJECT ${stand_in_sources})
+target_include_directories(stand_in PUBLIC . PRIVATE src)
+target_link_libraries(stand_in PUBLIC fmt)
 set_target_properties(stand_in PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
 add_library(farsolve_lapack SHARED clients/lapack/lapacke.cpp clients/lapack/real_lapack.cpp clients/lapack/routines.cpp)
 add_library(farsolve_scalapack SHARED clients/scalapack/routines.cpp)

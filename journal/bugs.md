@@ -515,6 +515,12 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2675 [A floating body that was left to the real library got an x](2675-the-real-library-solved-a-floating-body.md)
 - 2676 [An earlier release's Octave call with a single A could not be repeated](2676-an-earlier-octave-call-could-not-be-repeated.md)
 - 2677 [Now and then, rounded loads decided x all the same](2677-one-draw-missed-the-weakest-motion.md)
+- 2850 [The x of a matrix that was left to the real library got no verdict](2850-the-real-librarys-x-gets-the-verdict.md)
+- 2851 [A loop of p?gesv on unaligned submatrices unpinned the earlier ones](2851-an-unaligned-loop-unpinned-its-matrices.md)
+- 2852 [Numbers that had gone through float32 could still decide x](2852-float32-in-disguise.md)
+- 2853 [A beam of equal members, printed with seven digits, was 31% off](2853-the-rounding-of-equal-members-adds-up.md)
+- 2854 [Two earlier calls are other jobs after the upgrade](2854-two-earlier-calls-are-other-jobs.md)
+- 2856 [Rows in other units passed for exact penalties](2856-rows-in-other-units-passed-for-penalties.md)
 - 2563 [Uploaded rows were evicted after two idle minutes](2563-uploaded-rows-were-evicted-after-two-idle-minutes.md)
 - 2700 [The Slurm script awaited a cluster that needed its worker](2700-the-slurm-script-awaited-a-cluster-that-needed-its-worker.md)
 - 2701 [Nothing paged when only one site had workers](2701-nothing-paged-when-only-one-site-had-workers.md)

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <complex>
 #include <limits>
+#include <numeric>
 #include <vector>
 
 #include "clients/c/calls/farsolve_calls.h"
@@ -14,6 +15,7 @@
 #include "clients/stand_in/conventions.hpp"
 #include "clients/stand_in/driver.hpp"
 #include "clients/stand_in/factors.hpp"
+#include "clients/stand_in/local_verdict.hpp"
 #include "clients/stand_in/room.hpp"
 
 namespace farsolve::lapack {
@@ -83,6 +85,12 @@ int64_t solve(const char* name, char trans, const farsolve_array& a, int positio
   return info;
 }
 
+Piece whole(const farsolve_array& a) {
+  Piece piece{a, std::vector<int64_t>(a.rows), std::vector<int64_t>(a.cols)};
+  std::iota(piece.rows.begin(), piece.rows.end(), 0), std::iota(piece.cols.begin(), piece.cols.end(), 0);
+  return piece;
+}
+
 // Every INFO of ours leaves through here.
 void report(const RealRoutine& real, Out info, int64_t outcome) {
   real.integers.write(info, outcome);
@@ -105,18 +113,13 @@ struct Routines {
   using Real = decltype(std::abs(T()));
 
   RealRoutine real;
+  Team alone = {};
 
   void gesv(In n, In nrhs, T* a, In lda, Out pivots, T* b, In ldb, Out info) const {
     const farsolve_array matrix = array(a, n, n, lda), loads = array(b, n, nrhs, ldb);
     if (!is_large(matrix) || !is_legal(loads)) return real(n, nrhs, a, lda, pivots, b, ldb, info);
     const std::optional<int64_t> factored = factor(real, matrix, pivots);
-    if (!factored) {
-      if (factor_here(matrix, pivots, info,
-                      [&] { drive(real, info, n, nrhs, a, lda, pivots, b, ldb, info); }))
-        return;
-      fill_with_nans(loads);
-      return report(real, info, kInfoRefused);
-    }
+    if (!factored) return report(real, info, factor_here(matrix, pivots, loads));
     int64_t outcome = *factored;
     // LAPACK solves nearly all that we call singular, so a program that ignores INFO would take B for x.
     if (outcome != 0) fill_with_nans(loads);
@@ -133,9 +136,9 @@ struct Routines {
     if (!is_large(matrix) || real.is_for_numpy || real.is_for_mixed_precision)
       return real(m, n, a, lda, pivots, info);
     const std::optional<int64_t> outcome = factor(real, matrix, pivots);
-    if (outcome) return report(real, info, *outcome);
-    if (!factor_here(matrix, pivots, info, [&] { real(m, n, a, lda, pivots, info); }))
-      report(real, info, kInfoRefused);
+    report(real, info,
+           outcome ? *outcome
+                   : factor_here(matrix, pivots, farsolve_col_major(kType, a, matrix.rows, 0, matrix.rows)));
   }
 
   void getrs(const char* trans, In n, In nrhs, T* a, In lda, In pivots, T* b, In ldb, Out info) const {
@@ -147,9 +150,12 @@ struct Routines {
                     : !is_legal(loads)           ? 8
                                                  : 0;
     real.integers.write(info, -bad);  // OpenBLAS only prints it
-    if (bad != 0 || loads.cols == 0 || !is_marked(lu))
-      return real(trans, n, nrhs, a, lda, pivots, b, ldb, info, kOneLetter);
-    report(real, info, solve(real.name, *trans, lu, 4, loads));
+    if (bad == 0 && loads.cols > 0) {
+      if (is_marked(lu)) return report(real, info, solve(real.name, *trans, lu, 4, loads));
+      if (is_large(lu) && were_any_judged(alone) && were_judged(alone, lu, swaps_in(pivots, lu.rows)))
+        return report(real, info, solve_here(*trans, lu, pivots, loads));
+    }
+    real(trans, n, nrhs, a, lda, pivots, b, ldb, info, kOneLetter);
   }
 
   void gecon(const char* norm, In n, T* a, In lda, const Real* a_norm, Real* rcond, void* work, void* more,
@@ -189,48 +195,73 @@ struct Routines {
            a.cols >= std::max(2, Marks::fewest_columns(kType));  // one row has no swap to give a sign
   }
 
-  // `call` has the real library factor A. Returns whether the model is held, as the verdict would ask:
-  // whether A with its rows and columns scaled is regular to working precision.
-  bool factor_here(const farsolve_array& a, In pivots, In info, const auto& call) const {
-    const int64_t n = a.rows, one = 1;
-    const auto size = [&](int64_t i, int64_t j) {
-      return std::abs(static_cast<T*>(a.data)[i + j * a.col_stride]);
-    };
-    std::vector<Real> rows(n), columns(n);
-    for (int64_t j = 0; j < n; ++j) {
-      for (int64_t i = 0; i < n; ++i) rows[i] = std::max(rows[i], size(i, j));
-    }
-    Real norm = 0, inverse_norm = 0;
-    for (int64_t j = 0; j < n; ++j) {
-      Real sum = 0;
-      for (int64_t i = 0; i < n; ++i) {
-        const Real scaled = rows[i] > 0 ? size(i, j) / rows[i] : 0;
-        sum += scaled, columns[j] = std::max(columns[j], scaled);
-      }
-      if (sum > 0) norm = std::max(norm, sum / columns[j]);
-    }
-    call();
-    if (real.integers.read(info) == 0) {
-      const std::string name = *real.name + std::string("getrs");
-      const RealRoutine real_getrs = RealRoutine::find(name.c_str(), real.caller);
-      estimate_inverse_norm(n, false, inverse_norm, [&](char trans, T* x) {
-        int64_t unused = 0;
-        for (int64_t i = 0; i < n; ++i) x[i] *= (trans == 'N' ? rows : columns)[i];
-        real_getrs(&trans, &n, &one, a.data, &a.col_stride, pivots, x, &n, &unused, kOneLetter);
-        for (int64_t i = 0; i < n; ++i) x[i] *= (trans == 'N' ? columns : rows)[i];
-        return FARSOLVE_OK;
+  RealRoutine real_one(const char* routine) const {
+    RealRoutine found = RealRoutine::find((*real.name + std::string(routine)).c_str(), real.caller);
+    return found.name = real.name, found;
+  }
+
+  std::vector<int64_t> swaps_in(In pivots, int64_t n) const {
+    std::vector<int64_t> swaps(n);
+    for (int64_t i = 0; i < n; ++i)
+      swaps[i] = real.integers.read(static_cast<const char*>(pivots) + i * real.integers.bytes) - 1;
+    return swaps;
+  }
+
+  // `a` is the program's array, and may be the factors themselves. These integers suit either width.
+  RealLu real_lu(const farsolve_array& a, const farsolve_array& factors, In pivots,
+                 std::vector<T>& work) const {
+    work.resize(a.rows * RealLu::kColumns);
+    return {real.name,
+            alone,
+            whole(a),
+            swaps_in(pivots, a.rows),
+            whole(farsolve_col_major(kType, work.data(), a.rows, RealLu::kColumns, a.rows)),
+            [factors, pivots, x = work.data(), getrs = real_one("getrs")](char trans, int64_t columns) {
+              int64_t unused = 0;
+              getrs(&trans, &factors.rows, &columns, factors.data, &factors.col_stride, pivots, x,
+                    &factors.rows, &unused, kOneLetter);
+            }};
+  }
+
+  // These two return INFO. A is the third argument of this one, and B the sixth.
+  int64_t factor_here(const farsolve_array& a, Out pivots, const farsolve_array& b) const {
+    const int64_t n = a.rows;
+    T* const array = static_cast<T*>(a.data);
+    int code = FARSOLVE_FAILED;
+    try {
+      check_room_for_copy(a);
+      std::vector<T> copy(n * n), work;
+      for (int64_t j = 0; j < n; ++j) std::copy_n(array + j * a.col_stride, n, &copy[j * n]);
+      const farsolve_array factors = farsolve_col_major(kType, copy.data(), n, n, n);
+      int64_t info = 0;
+      if (is_finite(a)) real_one("getrf")(&n, &n, copy.data(), &n, pivots, &info);
+      code = judge_and_solve(real_lu(a, factors, pivots, work), info != 0, whole(b), b.cols, [&] {
+        for (int64_t j = 0; j < n; ++j) std::copy_n(&copy[j * n], n, array + j * a.col_stride);
       });
-      if (norm * std::numeric_limits<Real>::epsilon() * inverse_norm < 1) return true;
+    } catch (const std::bad_alloc&) {
+      say(real.name, c_library::kOutOfMemory);
     }
-    say(real.name, "the model seems free to move: its matrix is singular to working precision");
-    Factors::conclude(FARSOLVE_UNAVAILABLE, {}, a, n, 0);  // so that no later call takes these factors
-    return false;
+    if (code == FARSOLVE_OK) return 0;
+    fill_with_nans(b);
+    Factors::conclude(FARSOLVE_UNAVAILABLE, {}, a, n, 0);  // so that no later call takes it for factors
+    return code != FARSOLVE_INVALID ? info_for(code) : is_finite(a) ? -6 : -3;
+  }
+
+  int64_t solve_here(char trans, const farsolve_array& lu, In pivots, const farsolve_array& b) const {
+    int code = FARSOLVE_FAILED;
+    try {
+      std::vector<T> work;
+      code = solve_and_judge(real_lu(lu, lu, pivots, work), trans, whole(b), b.cols);
+    } catch (const std::bad_alloc&) {
+      say(real.name, c_library::kOutOfMemory);
+    }
+    if (code != FARSOLVE_OK) fill_with_nans(b);
+    return code == FARSOLVE_INVALID ? -7 : info_for(code);
   }
 
   // By LAPACK's own estimator, which asks for some five solves. The job's condition is of the scaled matrix.
   int estimate_inverse_norm(int64_t n, bool by_rows, Real& estimate, const auto& solve_for) const {
-    const std::string name = *real.name + std::string("lacn2");
-    const RealRoutine lacn2 = RealRoutine::find(name.c_str(), real.caller);
+    const RealRoutine lacn2 = real_one("lacn2");
     std::vector<T> v(n), x(n);
     std::vector<int64_t> signs(n);  // these integers suit either width
     int64_t wanted = 0, state[3] = {};

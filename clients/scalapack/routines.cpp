@@ -1,11 +1,10 @@
 // p?gesv, p?getrf and p?getrs with ScaLAPACK's arguments, on factors that the cluster holds. p?getri and
 // p?gecon refuse those. Small orders, and factors of ScaLAPACK's own, go to its own routines.
 
-#include <dlfcn.h>
-
 #include <limits>
 
 #include "clients/scalapack/collective_solve.hpp"
+#include "clients/scalapack/real_scalapack.hpp"
 #include "clients/stand_in/driver.hpp"
 #include "clients/stand_in/linkage.hpp"
 
@@ -33,9 +32,6 @@ int check_arguments(const char* name, const Grid& grid, const Submatrix& a, cons
   return -bad;
 }
 
-// ScaLAPACK's routine of that name, which ours hides.
-void* hidden(const char* name) { return ::dlsym(RTLD_NEXT, (std::string(name) + '_').c_str()); }
-
 // A static ScaLAPACK has no routine left to take A. But it has none that calls ours either, so the program's
 // symbols show whether it can ever use an earlier matrix.
 bool unpin_what_cannot_be_used(const char* name, const Grid& grid) {
@@ -48,31 +44,16 @@ bool unpin_what_cannot_be_used(const char* name, const Grid& grid) {
   return !may_solve;
 }
 
-// As ScaLAPACK's own routines want them, and ours do not.
-bool are_aligned(const Grid& grid, const Submatrix& a, const Submatrix& b) {
-  const int tile = a.layout.tile_rows;
-  const auto place_of_first_row = [&](const Submatrix& each) {
-    return (each.first_row - 1 + int64_t{tile} * each.layout.first_grid_row) % (int64_t{tile} * grid.rows);
-  };
-  return a.layout.tile_cols == tile && (a.first_row - 1) % tile == 0 && (a.first_col - 1) % tile == 0 &&
-         (b.cols == 0 || (b.layout.tile_rows == tile && place_of_first_row(b) == place_of_first_row(a)));
+// Returns INFO. A is the third argument.
+int factor_here(const char* name, const Grid& grid, const Submatrix& a, int* pivots, const Submatrix& b) {
+  const int code = RealScalapack(name, grid, a).factor_and_solve(pivots, b);
+  if (code == FARSOLVE_OK) return 0;
+  Factors::conclude(FARSOLVE_UNAVAILABLE, {}, a.marked_share(grid), a.rows, 0);
+  return code != FARSOLVE_INVALID ? info_for(code) : grid.largest(!is_finite(a.share(grid))) ? -3 : -8;
 }
 
-std::atomic<bool> has_asked_for_factors = false;  // by p?getrf
-
-// If ScaLAPACK cannot take A, a loop that has wanted only x so far has no other way to go on.
-bool unpin_what_was_only_solved(const char* name, const Grid& grid) {
-  const bool may_solve = grid.largest(has_asked_for_factors.load());
-  if (grid.is_root()) {
-    say(name, may_solve ? "for that, A and B must be aligned with square blocks"
-                        : "ScaLAPACK cannot take this layout, so the earlier matrices are no longer pinned");
-  }
-  if (!may_solve) Factors::unpin_all();
-  return !may_solve;
-}
-
-// With a b that has no columns, this is p?getrf. Returns INFO, or nothing if A is left to ScaLAPACK.
-std::optional<int> gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) {
+// With a b that has no columns, this is p?getrf. Returns INFO.
+int gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) {
   if (a.layout.has_wide_integers())
     end_program(name, "its integers must have 32 bits, and this program's have 64");
   const Grid grid(a.layout.context);
@@ -80,9 +61,11 @@ std::optional<int> gesv(const char* name, const Submatrix& a, int* pivots, const
   if (const int info = check_arguments(name, grid, a, b, 1); info != 0 || a.rows == 0) return info;
   std::optional<CollectiveSolve> solve(std::in_place, grid, a, b, name);
   std::optional<int> outcome = solve->factor_and_solve();
-  if (b.cols == 0) has_asked_for_factors = true;
-  if (!outcome && hidden(name) && are_aligned(grid, a, b)) return std::nullopt;
-  if (!outcome && (hidden(name) ? unpin_what_was_only_solved : unpin_what_cannot_be_used)(name, grid))
+  if (!outcome && hidden(name)) {
+    outcome = factor_here(name, grid, a, pivots, b);
+    if (outcome == 0) return 0;
+  }
+  if (!outcome && unpin_what_cannot_be_used(name, grid))
     outcome = solve.emplace(grid, a, b, name).factor_and_solve();
   if (!outcome) Factors::conclude(FARSOLVE_UNAVAILABLE, {}, a.marked_share(grid), a.rows, 0);
   const int info = outcome.value_or(kInfoFailed);
@@ -148,11 +131,20 @@ bool is_small(const char* name, int n, const int* descriptor, int64_t usual_from
   return grid.row < 0 ? is_so_here : grid.largest(grid.is_root() && is_so_here);
 }
 
-template <class... Arguments>
-void pass_on(const char* name, Arguments... arguments) {
-  void* const theirs = hidden(name);
-  if (!theirs) end_program(name, "ScaLAPACK's own routine is needed; link ScaLAPACK as a shared library");
-  reinterpret_cast<void (*)(Arguments...)>(theirs)(arguments...);
+// With factors that factor_here() has left. Returns INFO, or nothing for any others.
+std::optional<int> solve_here(const char* name, char trans, const Submatrix& a, const int* pivots,
+                              const Submatrix& b) {
+  if (a.layout.has_wide_integers()) return std::nullopt;
+  const Grid grid(a.layout.context);
+  if (grid.row < 0 || !were_any_judged(grid) || grid.largest(a.rows <= 0 || a.bad_argument(grid, 1) != 0))
+    return std::nullopt;
+  const std::vector<int64_t> swaps = read_swaps(grid, a, pivots);
+  if (!were_judged(grid, a.share(grid), swaps) || !is_one_of(trans, "NTCntc")) return std::nullopt;
+  if (const int info = check_arguments(name, grid, a, b, 2); info != 0 || b.cols == 0) return info;
+  const int code = RealScalapack(name, grid, a).solve(trans, swaps, b);
+  const int info = code == FARSOLVE_INVALID ? -9 : info_for(code);
+  if (info != 0) fill_with_nans(b.share(grid)), Driver::hear(info);
+  return info;
 }
 
 // One of ScaLAPACK's routines that call ours and drop their INFO.
@@ -172,27 +164,25 @@ void drive(const char* name, int& info, auto... arguments) {
                 In jb, const int* descb, int& info) {                                                        \
     if (n >= 0 && is_small(#p "gesv", n, desca, 0))                                                          \
       return pass_on(#p "gesv", &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info);             \
-    const auto outcome = gesv(#p "gesv", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                        \
-                              submatrix(#p, b, ib, jb, n, nrhs, descb));                                     \
-    if (!outcome)                                                                                            \
-      return drive(#p "gesv", info, &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info);         \
-    info = *outcome;                                                                                         \
+    info = gesv(#p "gesv", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                      \
+                submatrix(#p, b, ib, jb, n, nrhs, descb));                                                   \
   }                                                                                                          \
   void p##getrf_(In m, In n, double* a, In ia, In ja, const int* desca, int* ipiv, int& info) {              \
     if (m != n || is_small(#p "getrf", n, desca, kDefaultFromN) || Driver::is_running())                     \
       return pass_on(#p "getrf", &m, &n, a, &ia, &ja, desca, ipiv, &info);                                   \
-    const auto outcome = gesv(#p "getrf", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                       \
-                              submatrix(#p, a, ia, ja, n, 0, desca));                                        \
-    if (!outcome) return pass_on(#p "getrf", &m, &n, a, &ia, &ja, desca, ipiv, &info);                       \
-    info = *outcome;                                                                                         \
+    info = gesv(#p "getrf", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                     \
+                submatrix(#p, a, ia, ja, n, 0, desca));                                                      \
   }                                                                                                          \
   void p##getrs_(const char* trans, In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv,     \
                  double* b, In ib, In jb, const int* descb, int& info) {                                     \
     const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                              \
-    if (!is_marked(lu))                                                                                      \
+    const Submatrix loads = submatrix(#p, b, ib, jb, n, nrhs, descb);                                        \
+    const auto outcome = is_marked(lu) ? getrs(#p "getrs", *trans, lu, loads)                                \
+                                       : solve_here(#p "getrs", *trans, lu, ipiv, loads);                    \
+    if (!outcome)                                                                                            \
       return pass_on(#p "getrs", trans, &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info,      \
                      sizeof *trans);                                                                         \
-    info = getrs(#p "getrs", *trans, lu, submatrix(#p, b, ib, jb, n, nrhs, descb));                          \
+    info = *outcome;                                                                                         \
   }                                                                                                          \
   void p##getri_(In n, double* a, In ia, In ja, const int* desca, int* ipiv, void* work, In lwork,           \
                  void* more, In lmore, int& info) {                                                          \

@@ -75,7 +75,7 @@ def test_a_loop_of_pdgesv_over_arrays_that_it_keeps_goes_on(new_cluster: NewClus
     done = run(kept_arrays, "mpiexec.mpich -n 2 ./a.out 6 1400 2 3", FARSOLVE_CONFIG=user.config)
     assert done.stdout == 3 * TWO_MATRICES and "left to the real library" in done.stderr
     done = run(kept_arrays, "./a.out 6 1400 1", FARSOLVE_CONFIG=user.config)
-    assert done.stdout == 3 * TWO_MATRICES and "no longer pinned" in done.stderr
+    assert done.stdout == 3 * TWO_MATRICES and "left to the real library" in done.stderr
 
 
 @pytest.mark.parametrize("solves_again", [False, True])

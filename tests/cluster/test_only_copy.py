@@ -90,25 +90,6 @@ def test_a_program_whose_own_pins_leave_no_room_goes_on_and_loses_no_matrix(
         """, (cluster if short == "disks" else new_user(cluster, max_stored_gb=0.035)).config)
 
 
-@pytest.mark.parametrize("decimals", [17, pytest.param(6, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the real library's x gets no full verdict"))])
-def test_a_floating_body_that_is_left_to_the_real_library_gets_no_x(cluster: Cluster, scratch: Path,
-                                                                    decimals: int) -> None:
-    assert "left to the real library" in run_python(scratch, f"""
-        a, x = random.standard_normal((300, 300)) + 40 * np.eye(300), np.ones(300)
-        kept, units = sl.lapack.dgesv(a, x), np.logspace(-20, 20, 300)
-        for each in a, 1j * a:
-            *_, found, info = sl.get_lapack_funcs("gesv", [each])(each * units, each @ x)
-            assert info == 0 and np.allclose(found * units, x)
-        springs = random.random((300, 300))
-        body = (np.diag(springs.sum(1)) - springs).round({decimals})
-        *_, found, info = sl.lapack.dgesv(body, x)
-        assert info == -2000 and np.isnan(found).all()
-        lu, pivots, info = sl.lapack.dgetrf(body)
-        assert info == -2000 and sl.lapack.dgetrs(lu, pivots, x)[1] < 0
-        """, new_user(cluster, max_stored_gb=0.001).config)
-
-
 def test_a_loop_over_more_matrices_than_disks_or_quota_hold_goes_on(new_cluster: NewCluster,
                                                                     scratch: Path) -> None:
     run_python(scratch, """
