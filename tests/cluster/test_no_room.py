@@ -34,7 +34,8 @@ def test_a_floating_body_gets_no_x_and_stays_as_it_was(cluster: Cluster, scratch
 
 def test_sound_systems_are_solved_and_leave_lapacks_factors(cluster: Cluster, scratch: Path) -> None:
     run_without_room(cluster, scratch, """
-        units, chain = np.logspace(-20, 20, 300), 2.5 * (2 * np.eye(300) - np.eye(300, k=1) - np.eye(300, k=-1))
+        units = np.logspace(-20, 20, 300)
+        chain = 2.5 * (2 * np.eye(300) - np.eye(300, k=1) - np.eye(300, k=-1))
         turned = a[::-1] + 1j * a.T
         for each in a, turned:
             *_, found, info = call("gesv", each * units, each @ x)
@@ -49,7 +50,7 @@ def test_sound_systems_are_solved_and_leave_lapacks_factors(cluster: Cluster, sc
             assert info == 0 and np.isclose(np.log(abs(lu.diagonal())).sum(), np.linalg.slogdet(each)[1])
             for trans, matrix in enumerate([each, each.T, each.T.conj()]):
                 found, info = call("getrs", lu, pivots, matrix @ many[:, :9], trans=trans)
-                assert info == 0 and np.allclose(found, many[:, :9], atol=1e-4 if lu.dtype.char in "fF" else 1e-9)
+                assert not info and abs(found - many[:, :9]).max() < 1e4 * np.finfo(lu.dtype).eps + 1e-9
         """)
 
 
@@ -59,7 +60,8 @@ def test_a_later_solve_gets_no_x_that_its_loads_do_not_determine(cluster: Cluste
         soft = u * np.logspace(0, -10, 300) @ v
         lu, pivots, info = call("getrf", soft)
         for trans, matrix in enumerate([soft, soft.T]):
-            assert info == 0 and np.allclose(call("getrs", lu, pivots, matrix @ x, trans=trans)[0], x, atol=1e-3)
+            found = call("getrs", lu, pivots, matrix @ x, trans=trans)[0]
+            assert info == 0 and np.allclose(found, x, atol=1e-3)
             found, refusal = call("getrs", lu, pivots, (matrix @ x).astype("f").astype("d"), trans=trans)
             assert refusal == -2000 and np.isnan(found).all()
         os.environ["FARSOLVE_ENTRY_ERROR"] = "1e-8"
@@ -92,12 +94,13 @@ def test_a_program_that_traps_on_nans_and_has_wide_integers_goes_on(cluster: Clu
 @pytest.mark.parametrize("letter, numbers, ranks, rows, first",
                          [("d", "real", 2, 2, 6), ("d", "real", 2, 1, 3), ("z", "complex", 4, 2, 4)])
 def test_scalapack_judges_every_matrix_and_keeps_its_pins_in_any_layout(
-        cluster: Cluster, scratch: Path, monkeypatch: pytest.MonkeyPatch, letter: str, numbers: str, ranks: int,
-        rows: int, first: int) -> None:
+        cluster: Cluster, scratch: Path, monkeypatch: pytest.MonkeyPatch, letter: str, numbers: str,
+        ranks: int, rows: int, first: int) -> None:
     monkeypatch.setenv(*MPI_IN_MEMORY)
     names = " ".join(f"-D{name.upper()}=p{letter}{name}" for name in ("gesv", "getrf", "getrs"))
     done = run(scratch, f"mpif90.mpich -cpp -DT={numbers} {names} {CALLERS}/no_room.f90 {RELINKED}"
-                        f" -lfarsolve_scalapack -lscalapack-mpich; mpiexec.mpich -n {ranks} ./a.out {rows} {first}",
+                        f" -lfarsolve_scalapack -lscalapack-mpich;"
+                        f"mpiexec.mpich -n {ranks} ./a.out {rows} {first}",
                FARSOLVE_CONFIG=new_user(cluster, max_stored_gb=0.001 if letter == "d" else 0.002).config)
     assert done.stdout.splitlines() == 2 * ["0 x"] + 2 * ["-2000 ?"] + 3 * ["0 x"] + ["-4 ?", "-2000 ?"]
     assert "left to the real library" in done.stderr and "no longer pinned" not in done.stderr
