@@ -852,7 +852,7 @@ components:
             properties:
               severity: {type: string, enum: [problem, warning]}
               check: {type: string, description: 'What was examined, such as quorum or disks.'}
-              subjects: {type: array, items: {type: string}, description: All the nodes or links that have this trouble.}
+              subjects: {type: array, items: {type: string}, description: "All the nodes, links or jobs that have this trouble."}
               what: {type: string}
               advice: {type: string}
         links:

@@ -534,6 +534,15 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2522 [A lost cache blocked removals](2522-a-lost-cache-blocked-removals.md)
 - 2523 [An outage counted against an imported renewal](2523-an-outage-counted-against-an-imported-renewal.md)
 - 2524 [A recovery overwrote the list of missed deletes](2524-a-recovery-overwrote-the-list-of-missed-deletes.md)
+- 2950 [An import bound an id to other numbers](2950-an-import-rebound-an-id.md)
+- 2951 [An automatic import renamed a job in silence](2951-an-automatic-import-renamed-in-silence.md)
+- 2952 [A revoked token around an import](2952-a-revoked-token-around-an-import.md)
+- 2953 [A checkpoint on voters that start late](2953-a-checkpoint-on-late-voters.md)
+- 2954 [`may-stop` named no job whose data was missing](2954-may-stop-named-no-job.md)
+- 2955 [A fast clock delays valid tokens while half of the workers are down](2955-a-fast-clock-with-half-down.md)
+- 2956 [Importing retired workers ended a doubt](2956-retired-workers-ended-a-doubt.md)
+- 2957 [Given-up workers imported themselves](2957-given-up-workers-imported-themselves.md)
+- 2958 [An automatic import dropped users and tokens](2958-an-automatic-import-dropped-users.md)
 - 2600 [A job that crashed its workers, or outgrew their memory, stopped them and never failed](2600-a-job-that-crashed-its-workers-never-failed.md)
 - 2601 [A power cut cost more than the budget: the second attempt](2601-snapshots-for-a-power-cut.md)
 - 2602 [Helpers and passengers lost their whole refinement](2602-helpers-and-passengers-lost-their-refinement.md)

@@ -63,6 +63,7 @@ std::string name_of(const std::pair<const std::string, Figure>& named) {
   return named.first;
 }
 std::string name_of(const control::VoterStatus& voter) { return voter.name; }
+std::string name_of(const std::string& id) { return id; }
 
 class Diagnosis {
  public:
@@ -70,6 +71,7 @@ class Diagnosis {
     check_control();
     check_layout();
     check_protection();
+    check_imports();
     check_links();
     check_kernels();
     check_disks();
@@ -184,6 +186,18 @@ class Diagnosis {
                        store.under_protected, store.tolerance, store.wanted_tolerance),
            "Stop no worker until `farsolve cluster` shows none in repair."});
     }
+  }
+
+  // An import that the workers order by themselves has nobody to report to.
+  void check_imports() {
+    look_at(found_.renamed_jobs,
+            {warning,
+             "imports",
+             {},
+             "Imported jobs could not have their ids, and are now the admin's",
+             "Tell their owners that those ids do not lead to these jobs. Hand over the results, and then "
+             "delete the jobs."},
+            [](const std::string&) { return when(true, ""); });
   }
 
   void check_links() {

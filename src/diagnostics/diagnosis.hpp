@@ -14,7 +14,7 @@ enum class Severity { problem, warning };
 struct Finding {
   Severity severity;
   std::string check;
-  std::vector<std::string> subjects;  // nodes or links; none for the whole cluster
+  std::vector<std::string> subjects;  // nodes, links or jobs; none for the whole cluster
   std::string what;
   std::string advice;
 };

@@ -38,6 +38,7 @@ struct Examination {
   std::vector<LinkReadings> links;
   control::VoterExpiries voter_expiries = {};
   double unix_time_s = 0;
+  std::vector<std::string> renamed_jobs = {};  // by an import
 };
 
 // Each worker talks to a few others, and a bounded number are busy at once. Unless it is `thorough`, it costs

@@ -55,6 +55,10 @@ bool is_good(const std::optional<Caller>& caller) {
   return caller && !caller->suspended && !has_expired(caller->expires_at_s);
 }
 
+Error unknown_token() {
+  return error(Code::unauthenticated, "the token is unknown, or has been revoked; ask an admin");
+}
+
 Error expiry_of(const Caller& caller, const std::string& id) {
   return error(Code::unauthenticated,
                "the token expired on {:%F at %T} UTC; an admin can renew it with "
@@ -133,6 +137,8 @@ Result<Caller> Accounts::authenticate(std::string_view token, Purpose purpose) {
     return error(Code::unauthenticated, "the request has no token; ask an admin for a client.toml");
   if (!is_token(token))
     return error(Code::unauthenticated, "the token is malformed: it is fs_ and 64 hexadecimal digits");
+  // No revocation is ever undone, so it takes no quorum to confirm one.
+  if (!recognise(token) && is_retired(accounts_, sha256(token))) return unknown_token();
   return capture([&] {
     const bool in_touch = members_.wait_until_informed();
     if (const Quorum quorum = members_.quorum(); quorum.recovering) {
@@ -143,7 +149,7 @@ Result<Caller> Accounts::authenticate(std::string_view token, Purpose purpose) {
     if (in_touch && generation != 0 &&
         (generation != read_in_ || members_.accounts_version() > accounts_.version()))
       catch_up().value();
-    if (read_in_ == 0 || generation == 0) hear_of_revocations();
+    if (generation == 0 || generation != read_in_) hear_of_revocations();
     if (const auto caller = recognise(token); is_good(caller)) return *caller;
 
     // It may be new or renewed, or this worker's disk may be new.
@@ -158,7 +164,7 @@ Result<Caller> Accounts::authenticate(std::string_view token, Purpose purpose) {
                 "by this worker's clock the token has expired, but too few others confirm its time"));
     if (caller)
       throw Failure((caller->suspended ? suspension_of : expiry_of)(*caller, token_id(sha256(token))));
-    throw Failure(error(Code::unauthenticated, "the token is unknown, or has been revoked; ask an admin"));
+    throw Failure(unknown_token());
   });
 }
 
@@ -200,15 +206,18 @@ void Accounts::hear_of_revocations() {
   if (!listed) return;
   unlisted_revocations_ |= retire_too(accounts_, listed.value());
   callers_ = callers_in(accounts_);
-  // This disk may be of a history that was left, whose tokens no admin can see or revoke.
-  if (!members_.history().check_may_join()) {
+  const bool is_kept_out = !members_.history().check_may_join();
+  const bool is_behind = listed->version() > accounts_.version();
+  // This disk may be of a history that was left, whose tokens no admin can see or revoke. It still has them
+  // just after its import.
+  if (is_kept_out || is_behind) {
     pb::Accounts theirs = listed.value();
     add_founder(theirs, founding_token_);
     const std::map<Digest, Caller> known = callers_in(theirs);
     std::erase_if(callers_, [&](const auto& caller) { return !known.contains(caller.first); });
-    for (auto& [digest, caller] : callers_) caller = known.at(digest);
+    for (auto& [digest, caller] : callers_) caller = is_kept_out ? known.at(digest) : caller;
   }
-  if (listed->version() <= accounts_.version()) return;
+  if (!is_behind) return;
   for (const auto& [digest, caller] : callers_in(listed.value())) {
     if (caller.suspended) callers_[digest] = caller;
   }

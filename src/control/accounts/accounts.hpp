@@ -35,8 +35,9 @@ class Accounts {
 
   // The rest wait in a fiber.
 
-  // Fails with unauthenticated only if a quorum confirms that the token is unknown or has expired. Goes by
-  // the copy alone only if this worker is out of touch with the voters, or was in touch within a few seconds.
+  // Fails with unauthenticated only if the token was revoked, or a quorum confirms that it is unknown or has
+  // expired. Admits by the copy alone only if this worker is out of touch with the voters, or was in touch
+  // within a few seconds.
   // Until a generation is founded, this copy may be old. A token then serves only for recovery, which an
   // admin must be able to force, and goes by the latest copy among the workers that answer.
   enum class Purpose { any, recovery };

@@ -27,7 +27,18 @@ Names strike_imported_disks(UnreadDisks& unread, const Survey& survey, const Nam
   return heard;
 }
 
-// The survivors' roster may be from before the cluster grew. The imported disks know who came since.
+// Of a roster in which workers have left, or may have: a worker that is removed knows only of its drain.
+std::optional<Index> most_absent_after_shrinking(Roster roster, const Names& heard) {
+  bool has_shrunk = false;
+  for (auto& [name, record] : roster) {
+    if (record.draining() && heard.contains(name)) record.set_removed(true);
+    has_shrunk |= record.removed();
+  }
+  return has_shrunk ? std::optional(Electorate(roster).most_absent()) : std::nullopt;
+}
+
+// The survivors' roster may be from before the cluster grew or shrank. The imported disks know who came
+// since, and how few could then confirm a revocation.
 pb::Doubt with_later_members(UnreadDisks& unread, const Survey& survey, const FoundingPlan& plan,
                              const Names& imported) {
   pb::Doubt doubt = survey.latest.root().doubt();
@@ -37,6 +48,8 @@ pb::Doubt with_later_members(UnreadDisks& unread, const Survey& survey, const Fo
       const bool is_out = !plan.roster.contains(name) || plan.roster.at(name).given_up();
       if (is_out && unread[name].empty()) doubt.add_unheard(name), unread[name].push_back(doubt.since());
     }
+    if (const auto harmless = most_absent_after_shrinking(roster, plan.witnesses))
+      doubt.set_harmless(std::min(doubt.harmless(), *harmless));
   }
   return doubt;
 }

@@ -33,6 +33,14 @@ std::vector<Read> roster_reads() {
   return {{KeyRange::only(kCountedKey)}, {KeyRange::only(kRegistryKey)}, {kWorkers.all()}};
 }
 
+// Whether workers that this disk knows as removed are members. A root names those that stay removed too, so
+// it does not tell their founding from one in which an operator has given this worker up.
+bool has_removed_workers(const Roster& present, const Roster& known) {
+  return std::ranges::any_of(Electorate(present).all_but({}), [&](const std::string& name) {
+    return known.contains(name) && known.at(name).removed();
+  });
+}
+
 // A standing that has outgrown its room on a full disk would keep the worker from confirming anything.
 void save_ended_share(StandingFile& file, const pb::EndedShare& news) {
   auto& listed = *file.get().mutable_ended_shares();
@@ -139,7 +147,9 @@ void Generations::join(const Entry& entry, ClusterId cluster) {
       probe("control.disk_refused");
       list_as_given_up(etcd, self_);
       refused_by_ = fence.ballot;
-      is_left_out_ = was_left_out_by_mistake(root, self_.name, own);
+      is_left_out_ = was_left_out_by_mistake(root, self_.name, own) &&
+                     (std::ranges::binary_search(root.items(), item_of_worker(self_.name)) ||
+                      has_removed_workers(roster, roster_in(own.roster())));
       return;
     }
     if (own.promise() <= fence.ballot) take_root(root, saved_roster(roster, revision));

@@ -16,6 +16,8 @@ using control::continues;
 
 constexpr Index kBlocksAtOnce = 4;
 constexpr std::size_t kLongestStem = 80;  // of a new id
+constexpr std::string_view kMark = ".imported-";
+constexpr std::size_t kBytesAfterMark = 4;
 constexpr auto kEver = std::numeric_limits<std::uint64_t>::max();
 
 // The last record of each job that these tell of.
@@ -57,7 +59,7 @@ std::string new_id_of(const pb::Job& rival) {
   std::string stem = rival.id().substr(0, kLongestStem);
   std::ranges::replace(stem, '/', '.');
   const Digest digest = sha256(rival.id() + rival.input_digest() + rival.result_sha256());
-  return fmt::format("{}.imported-{}", stem, to_hex(digest.substr(0, 4)));
+  return fmt::format("{}{}{}", stem, kMark, to_hex(digest.substr(0, kBytesAfterMark)));
 }
 
 // Of the job's shares.
@@ -96,6 +98,12 @@ double end_without_absence_s(pb::Job job, const pb::Pin& pin, double served_at_s
 }
 
 }  // namespace
+
+bool is_id_of_imported_rival(const std::string& id) {
+  const std::size_t mark = id.rfind(kMark);
+  return mark != id.npos && id.size() == mark + kMark.size() + 2 * kBytesAfterMark &&
+         owner_of(id) == kFirstAdmin;
+}
 
 void Import::admit(std::vector<StoredRecord> unheard, const pb::Job* listed,
                    std::vector<StoredRecord>& counted) {

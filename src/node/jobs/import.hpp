@@ -10,6 +10,8 @@ namespace farsolve::node {
 StoredRecord write_record(store::Store& store, const control::Inheritance& inheritance, const pb::Job& job,
                           Index index);
 
+bool is_id_of_imported_rival(const std::string& id);
+
 // What `recover --import` makes of the records that no root lists. The invariants:
 //
 // 1. It adds what the cluster lacks: a job under a free id, or the acknowledgement or x of a job that it has.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/accounts/left_out_users.hpp"
 #include "control/etcd/keys.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/readers.hpp"
@@ -333,7 +334,13 @@ control::Founder::Restore Records::restorer(std::vector<Conflict>* conflicts) {
   };
 }
 
-void Records::keep_founding() { members_.keep_founding(restorer(nullptr)); }
+void Records::keep_founding() {
+  members_.keep_founding([this](const control::Inheritance& inheritance) {
+    auto items = restorer(nullptr)(inheritance);
+    control::restore_left_out_users(rpc_, members_.workers(), inheritance);
+    return items;
+  });
+}
 
 Result<std::vector<std::string>> Records::recover(const control::Orders& orders,
                                                   std::vector<Conflict>* conflicts) {

@@ -92,6 +92,45 @@ store::Protection RequiredData::protection(Reading reading) {
     while (generation_ != members_.generation());
   };
   if (!race({read, give_up})) return {.wanted_tolerance = store_.wanted_tolerance()};
+  store::Protection protection = store_.protection(
+      all_blocks(), reading == Reading::fresh ? store::RollCall::call : store::RollCall::skip);
+  protection.unacknowledged_jobs = std::ssize(provisional_);
+  return protection;
+}
+
+// The store answers only with sums, so the buckets are found by halving.
+std::set<std::string> RequiredData::jobs_with_gaps(std::size_t most) {
+  const std::vector<pb::StoreRequired> all = all_blocks();
+  std::set<std::string> buckets, ids;
+  for (std::vector<std::span<const pb::StoreRequired>> left{all}; !left.empty() && buckets.size() < most;) {
+    const auto some = left.back();
+    left.pop_back();
+    if (some.empty() || store_.protection({some.begin(), some.end()}, store::RollCall::skip).unreadable == 0)
+      continue;
+    if (some.size() == 1) {
+      buckets.insert(some.front().bucket());
+    } else {
+      left.insert(left.end(), {some.subspan(some.size() / 2), some.first(some.size() / 2)});
+    }
+  }
+  const auto look_at = [&](const std::string& id, const std::vector<pb::StoreRequired>& blocks) {
+    const auto has_gaps = [&](const pb::StoreRequired& one) { return buckets.contains(one.bucket()); };
+    if (ids.size() < most && std::ranges::any_of(blocks, has_gaps)) ids.insert(id);
+  };
+  for (const auto& [id, of_job] : by_job_) look_at(id, of_job);
+  for (const auto& [id, pin] : pins_) look_at(id, pin.blocks);
+  return ids;
+}
+
+std::vector<std::string> RequiredData::jobs(bool (*is_wanted)(const std::string&)) const {
+  std::vector<std::string> ids;
+  for (const auto& [id, of_job] : by_job_) {
+    if (of_job.front().count() > 0 && is_wanted(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<pb::StoreRequired> RequiredData::all_blocks() {
   std::map<std::string_view, const pb::StoreRequired*> by_bucket;  // jobs share matrices
   for (const auto& [id, of_job] : by_job_) {
     for (const pb::StoreRequired& required : of_job) by_bucket[required.bucket()] = &required;
@@ -102,10 +141,7 @@ store::Protection RequiredData::protection(Reading reading) {
   }
   std::vector<pb::StoreRequired> all;
   for (const auto& [bucket, required] : by_bucket) all.push_back(*required);
-  store::Protection protection =
-      store_.protection(all, reading == Reading::fresh ? store::RollCall::call : store::RollCall::skip);
-  protection.unacknowledged_jobs = std::ssize(provisional_);
-  return protection;
+  return all;
 }
 
 void RequiredData::read_changes(Reading reading) {

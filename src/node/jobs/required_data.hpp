@@ -23,6 +23,11 @@ class RequiredData {
 
   // How safe it is. Not complete if the job table cannot be read. Waits in a fiber.
   store::Protection protection(Reading reading = Reading::fresh);
+  // The rest go by the table as protection() has last read it.
+  // Up to so many of the jobs that need blocks which cannot be read. Waits in a fiber.
+  std::set<std::string> jobs_with_gaps(std::size_t most);
+  // Of the jobs that need more than a tombstone, those whose ids pass the test.
+  std::vector<std::string> jobs(bool (*is_wanted)(const std::string& id)) const;
 
  private:
   struct Pin {
@@ -31,6 +36,7 @@ class RequiredData {
   };
 
   void read_changes(Reading reading);
+  std::vector<pb::StoreRequired> all_blocks();
 
   control::JobTable& table_;
   const control::Membership& members_;

@@ -2,6 +2,7 @@
 
 #include "diagnostics/calibration.hpp"
 #include "diagnostics/diagnosis.hpp"
+#include "node/jobs/import.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -72,6 +73,7 @@ Json doctor_document(Worker& worker, bool forced) {
   diagnostics::Examination found = diagnostics::examine(
       services, workers, quorum, worker.required_data().protection(), idle && idle.value());
   if (quorum.check()) found.voter_expiries = control::voter_expiries(worker.etcd(), worker.config().voters);
+  found.renamed_jobs = worker.required_data().jobs(is_id_of_imported_rival);
   Json document;
   offload(Lane::io, [&] { document = document_of(found); });
   return document;

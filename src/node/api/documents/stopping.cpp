@@ -90,6 +90,18 @@ std::string objection_of_store(Index stopping, bool some_are_down, const store::
   return fmt::format("some blocks can spare only {} workers", protection.tolerance);
 }
 
+// For blocks that cannot be read although every worker is live.
+std::string advice_on_gaps(RequiredData& required) {
+  std::set<std::string> ids;
+  race({[&] { ids = required.jobs_with_gaps(kMostNamed); }, [] { sleep_for(kTimeToCount); }}).value();
+  if (ids.empty()) return {};
+  return fmt::format(
+      ". Among the jobs that need them: {}. If workers that were given up may have them, take those back "
+      "with "
+      "`farsolve recover --import`. Otherwise send a lost input again, or delete the job",
+      fmt::join(ids, ", "));
+}
+
 std::string objection_of_uncounted(const std::vector<Member>& stopping, store::Store& store,
                                    control::JobTable& table) {
   using Care = store::Store::Care;
@@ -223,6 +235,8 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   }
   const bool some_are_down = std::erase_if(workers, [](const Member& member) { return !member.live; }) > 0;
   std::string objection = objection_of_store(std::ssize(workers), some_are_down, protection);
+  if (protection.complete && protection.unreadable > 0 && !some_are_down)
+    objection += advice_on_gaps(worker.required_data());
   if (objection.empty() && some_are_down) objection = objection_for_the_down(worker);
   if (workers.empty()) return objection;
   if (objection.empty())

@@ -1,4 +1,6 @@
 // What must hold between an outage and the return of the last workers: for shares, tokens and members' jobs.
+#include <gtest/gtest-spi.h>
+
 #include "node/api/api.hpp"
 #include "node/http/target.hpp"
 #include "tests/unit/node/faults/histories.hpp"
@@ -125,6 +127,20 @@ TEST_P(AfterOutages, AWrongGuessOfTheTimeNeitherEndsATokenNorLengthensOne) {
       });
     });
     EXPECT_NEAR(left_s.value(), 3600, 60);
+  });
+}
+
+// A known issue: the workers see the same after an outage of two weeks in which the other clocks stood still.
+TEST_P(AfterOutages, IsExpectedToFailToAdmitAValidTokenWhileHalfAreDownAndHalfOfTheOtherClocksAreFast) {
+  run([&] {
+    EXPECT_EQ(refusal_of_new_token("for a week", "7d"), std::nullopt);
+    stop(all);
+    each({"a2", "b2"}, [](world::Node& node) { node.skew_clock(Seconds(2 * kWeekS)); });
+    start({"a1", "a2", "b2", "c1"}), sleep_for(kUntilAllIsQuiet);
+    EXPECT_EQ(refusal_of("GET", "/v1/users"), std::nullopt);
+    const auto refusal = refusal_of("GET", "/v1/users", Json::object(), "for a week");
+    EXPECT_NE(refusal, Code::unauthenticated);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, std::nullopt), "refusal");
   });
 }
 
