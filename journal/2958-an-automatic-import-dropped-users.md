@@ -6,7 +6,7 @@
 
 **Cause.** It followed the rules for a history that an admin has overruled, which give nobody access.
 
-**Fix.** That import now adds the users and tokens that only the members know (`left_out_users.hpp`). It adds none that is revoked, none of a removed user, none to a namesake, and none during a doubt.
+**Fix.** That import now adds the users and tokens that only the members know (`imported_users.hpp`). It adds none that is revoked, none of a removed user, none to a namesake, and none during a doubt.
 
 **Left.** Shares and deletions, which were not attempted. The cluster has served those jobs meanwhile, and an import ends none that it has. A user all of whose earlier tokens were replaced cannot be told from a namesake, and needs a new one.
 

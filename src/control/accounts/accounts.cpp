@@ -185,6 +185,10 @@ std::optional<Caller> Accounts::recognise_without_generation(std::string_view to
   if (!compared_at_ || now() - *compared_at_ > kTimeoutWithWorker) {
     latest_of_all_ = accounts_;
     for (const auto& [name, copy] : copies_of(&Member::live)) merge(latest_of_all_, copy);
+    // Their revocations count already, so the tokens that have replaced those must too.
+    const auto seen = members_.history().peek_unfenced({KeyRange::only(kAccountsKey)});
+    if (const auto listed = capture([&] { return decode<pb::Accounts>(seen->single(0)); }))
+      merge(latest_of_all_, listed.value());
     add_founder(latest_of_all_, founding_token_);
     compared_at_ = now();
   }

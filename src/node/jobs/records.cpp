@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "control/accounts/left_out_users.hpp"
+#include "control/accounts/imported_users.hpp"
 #include "control/etcd/keys.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/readers.hpp"
@@ -337,7 +337,7 @@ control::Founder::Restore Records::restorer(std::vector<Conflict>* conflicts) {
 void Records::keep_founding() {
   members_.keep_founding([this](const control::Inheritance& inheritance) {
     auto items = restorer(nullptr)(inheritance);
-    control::restore_left_out_users(rpc_, members_.workers(), inheritance);
+    control::restore_imported_users(rpc_, members_.workers(), inheritance, control::OrderedBy::members);
     return items;
   });
 }
@@ -345,7 +345,12 @@ void Records::keep_founding() {
 Result<std::vector<std::string>> Records::recover(const control::Orders& orders,
                                                   std::vector<Conflict>* conflicts) {
   return capture([&] {
-    members_.found(orders, restorer(conflicts)).value();
+    const auto restore = [&](const control::Inheritance& inheritance) {
+      auto items = restorer(conflicts)(inheritance);
+      control::restore_imported_users(rpc_, members_.workers(), inheritance, control::OrderedBy::admin);
+      return items;
+    };
+    members_.found(orders, restore).value();
     std::vector<std::string> ids;
     for (const std::vector<pb::Job> jobs = table_.list().value(); const pb::Job& job : jobs) {
       if (job.recorded_state() != pb::UPLOADING || needs_record(job)) ids.push_back(job.id());

@@ -180,6 +180,26 @@ TEST_P(Imports, ReviveNoTokenAtAWorkerThatHasRunAllAlong) {
   });
 }
 
+TEST_P(Imports, LeaveTheirUsersWithoutAccessUntilAnAdminGivesThemAToken) {
+  cluster.run([&] {
+    add_user("admin", "admin's").value(), sleep_for(kUntilAllIsQuiet), leave_the_few_behind();
+    for (const std::string user : {"ann", "eve"}) add_user(user, user + "'s").value();
+    change([](pb::Accounts& accounts) {
+      control::set_admin(accounts, "ann", true), control::remove_user(accounts, "eve");
+    }).value();
+    go_on_with_the_few(), import(most);
+    EXPECT_EQ(refusal_of("ann", "a2"), Code::unauthenticated);
+    const auto give_token = [&](const std::string& user) {
+      pb::Token token;
+      token.set_sha256(sha256(token_of("new " + user + "'s")));
+      return change([&](pb::Accounts& accounts) { control::add_token(accounts, user, token); }).ok();
+    };
+    EXPECT_FALSE(give_token("eve"));
+    ASSERT_TRUE(give_token("ann"));
+    EXPECT_FALSE(ask([](Worker& w) { return w.accounts().authenticate(token_of("new ann's")); })->admin);
+  });
+}
+
 TEST_P(Imports, OfRetiredWorkersEndNoSuspension) {
   cluster.run([&] { EXPECT_FALSE(admits_a_revoked_token_once_the_retired_are_imported(true)); });
 }

@@ -115,6 +115,18 @@ TEST_P(ReturningWorkers, TakeNoOrdersFromAnAdminWhomTheVotersKnowAsRevoked) {
   cluster.run([&] { EXPECT_FALSE(revoke_an_admin_unheard(true)); });
 }
 
+TEST_P(ReturningWorkers, TakeOrdersFromATokenThatOnlyTheVotersKnow) {
+  cluster.run([&] {
+    add_user("admin", "old").value(), sleep_for(kUntilAllIsQuiet), leave_the_few_behind();
+    add_user("admin", "admin's").value();
+    stop(most), cluster.etcd.roll_back(cluster.etcd.snapshot()), start(few);
+    const auto ask_for_it = [](Worker& worker) {
+      return worker.accounts().authenticate(token_of("admin's"), control::Accounts::Purpose::recovery);
+    };
+    EXPECT_TRUE(cluster.once_at("a1", ask_for_it));
+  });
+}
+
 // A known issue: no disk that is left tells that token from a sound one.
 TEST_P(ReturningWorkers, IsExpectedToFailToRefuseAnAdminWhomOnlyTheAbsentKnowAsRevoked) {
   cluster.run([&] {

@@ -1,4 +1,4 @@
-#include "control/accounts/left_out_users.hpp"
+#include "control/accounts/imported_users.hpp"
 
 #include <algorithm>
 
@@ -36,11 +36,19 @@ void take_in(pb::Accounts& accounts, const pb::User& theirs) {
   }
 }
 
+pb::User without_access(pb::User user) {
+  if (user.tokens_size() > 0) user.set_lost_a_token(true);
+  user.clear_tokens(), user.clear_admin(), user.clear_sends_models();
+  return user;
+}
+
 }  // namespace
 
-void restore_left_out_users(Rpc& rpc, const std::vector<Member>& workers, const Inheritance& inheritance) {
+void restore_imported_users(Rpc& rpc, const std::vector<Member>& workers, const Inheritance& inheritance,
+                            OrderedBy ordered_by) {
+  if (inheritance.imports.empty()) return;
   // In a doubt, workers that are still unheard may know of revocations.
-  if (inheritance.imports.empty() || inheritance.doubt.since() != 0) return;
+  const bool gives_access = ordered_by == OrderedBy::members && inheritance.doubt.since() == 0;
   pb::Accounts theirs;
   for_each_index(std::ssize(workers), kWorkersAtOnce, [&](Index i) {
     if (!inheritance.imports.contains(workers[i].name)) return;
@@ -50,7 +58,7 @@ void restore_left_out_users(Rpc& rpc, const std::vector<Member>& workers, const 
   const Entry entry = inheritance.etcd.commit({.reads = {{KeyRange::only(kAccountsKey)}}})->single(0);
   const auto listed = decode<pb::Accounts>(entry);
   pb::Accounts accounts = listed;
-  for (const pb::User& user : theirs.users()) take_in(accounts, user);
+  for (const pb::User& user : theirs.users()) take_in(accounts, gives_access ? user : without_access(user));
   if (accounts.SerializeAsString() == listed.SerializeAsString()) return;
   accounts.set_version(accounts.version() + 1);
   const std::string version = std::to_string(accounts.version());
