@@ -4,3 +4,6 @@
 
 **Not reproduced.** That target ran 9,000 random inputs, without sanitizers or guidance, on the code of [1804](1804-one-damaged-database-became-everybodys.md). None stopped at an assertion.
 The control plane has been rewritten since ac44e4f. This does not prove that no such record exists.
+
+A second try, once values had checksums ([2107](2107-values-in-etcd-had-no-checksum.md)), ran 468 random inputs in the same way. They changed 6,174 values, and none stopped a worker.
+The target removes each checksum. Real damage to a value that has one is refused before any field is read.
