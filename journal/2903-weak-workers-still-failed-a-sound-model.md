@@ -15,4 +15,4 @@
 
 **Cost.** A model that hangs at its trial takes up to 30 s longer than the limit to fail, in place of 10. One that hangs only outside whole parts takes two more trials.
 
-**Left.** It is a sample: if all four that the trial asks are slow, though most others are not, the job fails at its commit.
+**Left.** It is a sample: if all four that the trial asks are slow, though most others are not, the job fails at its commit. An expected failure shows it.

@@ -214,6 +214,15 @@ TEST_F(Computed, TwoSlowSitesFailNoJobThatIsSubmittedThere) {
   cluster.run([&] { submit().value(), expect_solved(); });
 }
 
+TEST_F(Computed, IsExpectedToFailToLookBeyondTheFourSlowWorkersThatATrialAsks) {
+  for (const char* name : {"a1", "b1", "c1", "d1"}) run_out_of_time(name);
+  cluster.run([&] {
+    submit().value();
+    const pb::Job job = ending();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.reason(), ""), sandbox::kOutOfTime);
+  });
+}
+
 TEST_F(Computed, AModelThatHangsEverywhereFailsWhileAMinorityIsDownAndOneRunsNoModels) {
   for (const auto& [name, launcher] : launchers) run_out_of_time(name, kUnsampledRow);
   cluster.launchers.erase("d1");
