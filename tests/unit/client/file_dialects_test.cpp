@@ -114,8 +114,10 @@ TEST(Tables, TheNumbersOfNodesMayHaveGapsAndComeInAnyOrder) {
   };
   EXPECT_THAT(beside_loads([](int row) { return 100'000 + row * 389 % 1009; }), HasSubstr("columns=2-2"));
   EXPECT_THAT(beside_loads([](int row) { return row * 389 % 101; }), testing::StartsWith("0 0.5; 86 0.5"));
-  EXPECT_THAT(beside_loads([](int row) { return row * 38'903 % 100'003; }), testing::StartsWith("0 0.5; 38903 0.5"));
-  EXPECT_THAT(beside_loads([](int row) { return 3000 - 10 * row; }), testing::StartsWith("3000 0.5; 2990 0.5"));
+  EXPECT_THAT(beside_loads([](int row) { return row * 38'903 % 100'003; }),
+              testing::StartsWith("0 0.5; 38903 0.5"));
+  EXPECT_THAT(beside_loads([](int row) { return 3000 - 10 * row; }),
+              testing::StartsWith("3000 0.5; 2990 0.5"));
 }
 
 TEST(Tables, ACommonFactorIsNoHeading) {
