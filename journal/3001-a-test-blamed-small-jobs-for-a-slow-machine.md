@@ -4,14 +4,10 @@
 
 **How it showed.** In `test_small_jobs_end_beside_a_long_one_and_leave_it_undisturbed`, the long job was in a later epoch. Its log said "Moving tiles at step 13 should cut the time left from 2648.3 to 885.7 s".
 
-**Cause.** The test was wrong. Some workers were starved, and the job rightly moved their tiles, which takes a new epoch.
+**Cause.** Some workers were starved, and the job rightly moved their tiles, which takes a new epoch.
 The small jobs had computed for a tenth of a second by then. Nor does a worker's pace count the turns that its threads give to other jobs.
 
-**Fix.** That cluster moves no tiles, like those of `test_rounding.py`. Any new epoch still fails the test.
-
-**Test.** That test.
-
-**Cost.** It would no longer notice if small jobs came to make a worker look slow.
+**Tried and undone.** A cluster that moves no tiles passes. But the test would then not notice if small jobs came to make a worker look slow. So it stays as it was, and needs a machine that is not overloaded.
 
 **Not changed.** In the same run, `test_all_keys_are_renewed_while_jobs_run…` waited 600 s for a job. Its voters run without the right to go first, and kept losing their quorum.
 When we repeated that at a load of 300, the job went on, by 24 steps of 500 in 90 s. With that right it made 339 steps in 100 s once, and twice ended sooner.

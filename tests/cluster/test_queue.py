@@ -34,8 +34,7 @@ def test_a_lone_job_gets_all_sites_only_if_it_is_large_or_names_a_panel_width(ne
 @pytest.mark.wan
 def test_small_jobs_end_beside_a_long_one_and_leave_it_undisturbed(new_cluster: NewCluster,
                                                                    example: Example) -> None:
-    # On a busy machine some workers really are slow, and moving their tiles takes a new epoch too.
-    cluster = new_cluster(settings={"least_move_gain": 1})
+    cluster = new_cluster()
     start_endless(cluster, example, "long")
     before = cluster.status("long")
     systems = {f"small{i}": example("random", 300 * i, i) for i in range(1, 7)}
