@@ -6,8 +6,8 @@ namespace {
 // A full 32 GiB disk takes under five hours.
 constexpr double kBytesPerSecond = 2.0 * kMiB;
 constexpr Seconds kLeastPerPiece{0.05};
-constexpr Seconds kRestBetweenPasses{300};
-// The file names the block that a long pass has come to. It is only a hint, and is never fsynced.
+constexpr Seconds kRestBetweenPasses{300}, kLeastRest{10};
+// The file says that a pass is due, and which block it has come to. It is only a hint, and is never fsynced.
 constexpr char kBookmark[] = "scrub";
 constexpr Seconds kBetweenBookmarks{30};
 
@@ -27,8 +27,12 @@ void write_bookmark(Disk& disk, const BlockId& block) {
 }  // namespace
 
 void scrub(LocalStore& local_store, Disk& disk, const MaintenanceThrottle& pace) {
-  while (true) {
-    sleep_for(kRestBetweenPasses);
+  // A worker that keeps restarting would never get to the end of its first rest.
+  const bool has_data = !local_store.buckets().empty();
+  const bool is_due = has_data && disk.read(kBookmark, 0, kPageSize).ok();
+  if (has_data && !is_due) write_bookmark(disk, {});
+  for (Seconds rest = is_due ? kLeastRest : kRestBetweenPasses;; rest = kRestBetweenPasses) {
+    sleep_for(rest);
     const BlockId start = read_bookmark(disk);
     Instant marked_at = now();
     for (const std::string& bucket : local_store.buckets()) {

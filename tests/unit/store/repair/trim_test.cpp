@@ -1,7 +1,5 @@
 // The room that a fault took comes back after it.
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/store/cluster.hpp"
 
 namespace farsolve::store {
@@ -117,8 +115,7 @@ TEST(Scrubbing, ComesToTheLastPieceThoughItsWorkerKeepsRestarting) {
   });
 }
 
-// A known issue: each start begins with the rest between two passes.
-TEST(Scrubbing, IsExpectedToFailToBeginOnAWorkerThatNeverRunsForFiveMinutes) {
+TEST(Scrubbing, BeginsOnAWorkerThatNeverRunsForFiveMinutes) {
   for_seeds(1, {1, 1}, Cluster::Upkeep::on, [](Cluster& cluster) {
     cluster.fill("only", 1, 100'000);
     sleep_for(Seconds(5));
@@ -126,8 +123,6 @@ TEST(Scrubbing, IsExpectedToFailToBeginOnAWorkerThatNeverRunsForFiveMinutes) {
     node.drive().flip_bit("store/" + node.drive().list("store")->back().name, 8 * 50'000);
     const Probe found("store.damaged_piece_forgotten");
     for (int start = 0; start < 4; ++start) node.restart(), sleep_for(Seconds(240));
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found.count(), 1), "found");
-    sleep_for(Seconds(120));
     EXPECT_EQ(found.count(), 1);
   });
 }
