@@ -86,8 +86,9 @@ Status make_key_last(control::Membership& members, store::Store& store, const st
         .value();
   };
   const Status stored = members.history().anchor(key, is_decided, put);
-  if (stored || stored.error().code == Code::no_space) return {};
-  return error(Code::unavailable, "the request cannot be put on record yet: {}", stored.error().message);
+  if (stored) return {};
+  return error(stored.error().code == Code::no_space ? Code::no_space : Code::unavailable,
+               "the request cannot be put on record yet: {}", stored.error().message);
 }
 
 void erase_earlier_copies(store::Store& store, const std::string& key) {

@@ -11,8 +11,8 @@ namespace farsolve::node {
 // These keys hold lists, the latest item first, in which each item ends in a space.
 inline constexpr std::string_view kMissedIdsPrefix = "version/missed/";
 
-// Returns once every later generation will have the key, if its value passes the test. On full disks the key
-// stays with the voters alone.
+// Returns once every later generation will have the key, if its value passes the test. On full disks it
+// fails with no_space.
 Status make_key_last(control::Membership& members, store::Store& store, const std::string& key,
                      const std::function<bool(const control::Entry&)>& is_decided);
 

@@ -1,7 +1,5 @@
 // Requests that name only an id, where that has come to stand for another job.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/jobs/job_record.hpp"
 #include "control/jobs/provisional.hpp"
 #include "tests/unit/node/api/operated_cluster.hpp"
@@ -87,7 +85,7 @@ TEST_F(MeantJob, ALateCopyFromFullDisksEndsNoJobAfterARecoveryWithTheVoters) {
     for (int i = 0; list_of(earlier) != list_of("job"); ++i) earlier = fmt::format("earlier{}", i);
     EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/" + earlier), Code::not_found);
     fill(true);
-    EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::not_found);
+    EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::no_space);
     fill(false), cluster.etcd.roll_back(cluster.etcd.snapshot()), sleep_for(Seconds(120));
     for (const std::string& id : {earlier, std::string("job")}) {
       cluster.upload("a1", System(id, 20, 1)).value();
@@ -96,15 +94,16 @@ TEST_F(MeantJob, ALateCopyFromFullDisksEndsNoJobAfterARecoveryWithTheVoters) {
   });
 }
 
-// A known issue: the note of it, like that which binds a committed id, needs room in the store.
-TEST_F(MeantJob, IsExpectedToFailToKnowALateCopyFromFullDisksOnceTheVotersAreLost) {
+TEST_F(MeantJob, OnFullDisksARequestHearsThatThereIsNoJobOnlyOnceItsLateCopyIsHarmless) {
   run([&] {
     fill(true);
+    EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job?created_at_s=0"), Code::not_found);
+    EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::no_space);
+    fill(false);
     EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::not_found);
-    fill(false), cluster.etcd.rebuild(), sleep_for(Seconds(120));
+    cluster.etcd.rebuild(), sleep_for(Seconds(120));
     cluster.upload("a1", System("job", 20, 1)).value();
-    const std::optional<Code> refusal = refusal_of("DELETE", "/v1/jobs/job");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, Code::conflict), "refusal");
+    EXPECT_EQ(refusal_of("DELETE", "/v1/jobs/job"), Code::conflict);
   });
 }
 
@@ -142,6 +141,18 @@ TEST_F(MeantJob, AnIdWhoseInputIsLostAfterItsCommitTakesThatInputAndNoOther) {
       solve(System(id, 64, 1));
       EXPECT_FALSE(refusal_of("GET", "/v1/jobs/" + id + "/result"));
     }
+  });
+}
+
+TEST_F(MeantJob, ACommitThatIsOnRecordCanBeRepeatedOnFullDisks) {
+  cluster.settings.defer_parity_from_n = 0;
+  run([&] {
+    System system("job", 64, 1);
+    commit_on_one_copy(system, false);
+    fill(true), system.submission.rereadable = true;
+    const auto again =
+        cluster.once_at("a1", [&](Worker& w) { return w.uploads().commit(system.submission); });
+    EXPECT_TRUE(again) << again.error().message;
   });
 }
 
