@@ -1,6 +1,6 @@
 # The all-clear leaves out caches
 
-**Found by** an independent check of the store. **Open.**
+**Found by** an independent check of the store. Fixed in [2800](2800-the-all-clear-left-out-caches.md).
 
 **How it shows.** Three disks of eight are wiped. `cluster` soon says "any 4", and three more lose a cached matrix. With `may-stop --wait` in between, it held.
 

@@ -584,3 +584,11 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2755 [A program's own library got a LAPACK of another width](2755-a-programs-own-library-got-a-lapack-of-another-width.md)
 - 2756 [A refused parameter stopped every repeat of a sweep](2756-a-refused-parameter-stopped-every-repeat-of-a-sweep.md)
 - 3001 [A test blamed small jobs for a slow machine](3001-a-test-blamed-small-jobs-for-a-slow-machine.md)
+- 2800 [The all-clear left out caches](2800-the-all-clear-left-out-caches.md)
+- 2801 [A larger shape that found no room cost another run's flushed rows](2801-a-larger-shape-cost-another-runs-rows.md)
+- 2802 [Full disks passed for a stored key](2802-full-disks-passed-for-a-stored-key.md)
+- 2803 [A worker that kept restarting never scrubbed](2803-a-restarting-worker-never-scrubbed.md)
+- 2804 [Pieces that went to a lone taker got no parity](2804-a-lone-taker-gave-pieces-no-parity.md)
+- 2805 [The all-clear of four workers left out flushed pieces](2805-the-all-clear-of-four-workers-left-out-pieces.md)
+- 2806 [Remove trusted a drain's mark when the old copies counted again](2806-remove-trusted-a-mark-when-old-copies-counted-again.md)
+- 2807 [A repeat without --stay confirmed pieces that had one copy](2807-a-repeat-confirmed-pieces-with-one-copy.md)

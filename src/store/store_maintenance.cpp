@@ -99,6 +99,9 @@ Protection Store::protection(const std::vector<pb::StoreRequired>& required, Rol
     const std::size_t slash = name.find('/');
     count_weak_parts(protection, parts_->rpc, parts_->peers, name.substr(0, slash), name.substr(slash + 1));
   }).value();
+  const auto has_pieces = [](const std::string& upload) { return upload.starts_with(kStripesOf); };
+  if (protection.complete && std::ranges::any_of(uploads, has_pieces))
+    count_lone_pieces(protection, parts_->rpc, *cluster_map);
   if (!uploads.empty() && !protection.complete) protection.tolerance = 0;
   return protection;
 }

@@ -6,13 +6,11 @@
 namespace farsolve::control {
 
 // Whether what this upload has stored stays even without a claim to more room, since its senders may have
-// left. It gives way only if it has met full disks, or has outgrown its grant. Such uploads would otherwise
-// wait for each other.
+// left. It gives way only if it has met full disks. Such uploads would otherwise wait for each other.
 inline bool keeps_flushed_rows(const pb::Job& job, std::uint64_t upload) {
   const auto own = std::ranges::find(job.uploads(), upload, &pb::Upload::number);
-  const bool has_outgrown = !holds_room(job.claim()) && job.claim().outgrown_at_s() != 0;
   return job.state() == pb::UPLOADING && own != job.uploads().end() && !own->rereadable() &&
-         is_issued_run(own->run()) && !has_given_way(job.claim()) && !has_outgrown;
+         is_issued_run(own->run()) && !has_given_way(job.claim());
 }
 
 }  // namespace farsolve::control

@@ -54,9 +54,11 @@ void check_nothing_goes_with(const Member& leaver, const std::vector<Member>& wo
     return member.live && !std::ranges::binary_search(joining, member.name);
   });
   std::string objection;
-  if (2 * at_work > std::ssize(workers) - std::ssize(joining)) {
+  // A drain that has ended is no proof by itself, since the old copies may have been needed again.
+  if (2 * at_work > std::ssize(workers) - std::ssize(joining) ||
+      (leaver.draining && has_handed_over(leaver.name, worker.etcd()))) {
     objection = objection_to_forgetting_the_down(worker);
-  } else if (!leaver.draining || !has_handed_over(leaver.name, worker.etcd())) {
+  } else {
     objection =
         "half of the workers or more are down, so it may have the only copy of a job. Start those with their "
         "disks. If they are lost for good, `farsolve remove` them with --force";

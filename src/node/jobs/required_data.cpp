@@ -1,6 +1,9 @@
 #include "node/jobs/required_data.hpp"
 
+#include <limits>
+
 #include "control/jobs/flushed_rows.hpp"
+#include "control/jobs/matrix_use.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/parts.hpp"
 #include "node/jobs/job_cache.hpp"
@@ -42,6 +45,21 @@ std::vector<pb::StoreRequired> matrix_of(const pb::Job& job) {
   return required;
 }
 
+// Zero if it leaves no cache. A held matrix becomes one when its pin lapses.
+double cached_until_s(const pb::Job& job, const Settings& settings) {
+  if (!control::has_ended(job.state()) || !control::is_acknowledged(job) || !check_shape(shape_of(job)))
+    return 0;
+  const pb::MatrixUse use = control::use_of(job).value_or(pb::MatrixUse());
+  if (use.held()) return std::numeric_limits<double>::infinity();
+  return use.caches() ? use.since_s() + settings.cache_retention_s : 0;
+}
+
+std::vector<pb::StoreRequired> cache_of(const pb::Job& job) {
+  std::vector<pb::StoreRequired> required = matrix_of(job);
+  for (pb::StoreRequired& blocks : required) blocks = blocks_of(blocks.bucket(), 0, 0);
+  return required;
+}
+
 std::vector<pb::StoreRequired> flushed_to(const pb::Job& job) {
   std::vector<pb::StoreRequired> required;
   for (const pb::Upload& upload : job.uploads()) {
@@ -78,10 +96,11 @@ std::vector<pb::StoreRequired> required_by(const pb::Job& job) {
 
 }  // namespace
 
-RequiredData::RequiredData(control::JobTable& table, const control::Membership& members, store::Store& store)
-    : table_(table), members_(members), store_(store) {}
+RequiredData::RequiredData(control::JobTable& table, const control::Membership& members, store::Store& store,
+                           const Settings& settings)
+    : table_(table), members_(members), store_(store), settings_(settings) {}
 
-store::Protection RequiredData::protection(Reading reading) {
+store::Protection RequiredData::protection(Reading reading, Caches caches) {
   const auto give_up = [this] {
     sleep_for(kTableTimeout);
     while (now() < page_read_at_ + kTableTimeout) sleep_for(page_read_at_ + kTableTimeout - now());
@@ -93,14 +112,14 @@ store::Protection RequiredData::protection(Reading reading) {
   };
   if (!race({read, give_up})) return {.wanted_tolerance = store_.wanted_tolerance()};
   store::Protection protection = store_.protection(
-      all_blocks(), reading == Reading::fresh ? store::RollCall::call : store::RollCall::skip);
+      all_blocks(caches), reading == Reading::fresh ? store::RollCall::call : store::RollCall::skip);
   protection.unacknowledged_jobs = std::ssize(provisional_);
   return protection;
 }
 
 // The store answers only with sums, so the buckets are found by halving.
 std::set<std::string> RequiredData::jobs_with_gaps(std::size_t most) {
-  const std::vector<pb::StoreRequired> all = all_blocks();
+  const std::vector<pb::StoreRequired> all = all_blocks(Caches::left_out);
   std::set<std::string> buckets, ids;
   for (std::vector<std::span<const pb::StoreRequired>> left{all}; !left.empty() && buckets.size() < most;) {
     const auto some = left.back();
@@ -130,14 +149,22 @@ std::vector<std::string> RequiredData::jobs(bool (*is_wanted)(const std::string&
   return ids;
 }
 
-std::vector<pb::StoreRequired> RequiredData::all_blocks() {
+std::vector<pb::StoreRequired> RequiredData::all_blocks(Caches caches) {
   std::map<std::string_view, const pb::StoreRequired*> by_bucket;  // jobs share matrices
   for (const auto& [id, of_job] : by_job_) {
     for (const pb::StoreRequired& required : of_job) by_bucket[required.bucket()] = &required;
   }
-  std::erase_if(pins_, [](const auto& pin) { return pin.second.until_s <= control::time_for_expiry_s(); });
+  for (auto* matrices : {&pins_, &caches_})
+    std::erase_if(*matrices,
+                  [](const auto& one) { return one.second.until_s <= control::time_for_expiry_s(); });
   for (const auto& [id, pin] : pins_) {
     for (const pb::StoreRequired& required : pin.blocks) by_bucket[required.bucket()] = &required;
+  }
+  if (caches == Caches::counted) {
+    for (const auto& [id, cache] : caches_) {
+      for (const pb::StoreRequired& required : cache.blocks)
+        by_bucket.try_emplace(required.bucket(), &required);
+    }
   }
   std::vector<pb::StoreRequired> all;
   for (const auto& [bucket, required] : by_bucket) all.push_back(*required);
@@ -148,9 +175,10 @@ void RequiredData::read_changes(Reading reading) {
   const auto turn = one_reader_.acquire();
   members_.quorum().check().value();
   // A new generation may lack jobs that were not on record.
-  if (std::exchange(generation_, members_.generation()) != members_.generation())
-    by_job_.clear(), pins_.clear(), provisional_.clear(), complete_to_ = table_size_ = 0,
-                                                          recent_until_ = now();
+  if (std::exchange(generation_, members_.generation()) != members_.generation()) {
+    by_job_.clear(), pins_.clear(), caches_.clear(), provisional_.clear();
+    complete_to_ = table_size_ = 0, recent_until_ = now();
+  }
   if (reading == Reading::recent && now() < recent_until_) return;
   Index created = 0;
   const auto take = [&](const control::JobChanges& page) {
@@ -162,6 +190,9 @@ void RequiredData::read_changes(Reading reading) {
       if (control::pins_matrix(job) && control::is_acknowledged(job) && control::has_ended(job.state()) &&
           !job.pin().unchecked() && check_shape(shape_of(job)))
         pins_[job.id()] = {control::pinned_until_s(job), matrix_of(job)};
+      caches_.erase(job.id());
+      if (const double until_s = cached_until_s(job, settings_); until_s > 0)
+        caches_[job.id()] = {until_s, cache_of(job)};
       provisional_.erase(job.id());
       if (job.has_provisional() && !control::has_ended(job.state())) provisional_.insert(job.id());
     }

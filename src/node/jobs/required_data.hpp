@@ -18,11 +18,14 @@ class RequiredData {
   // A voter looks at every record to find those that changed. Whoever asks again and again makes do with a
   // recent reading of a large table, and without a roll call of the disks.
   enum class Reading { fresh, recent };
+  // Cached matrices need not exist, and repair comes to them last. But an all-clear must hold for them too.
+  enum class Caches { counted, left_out };
 
-  RequiredData(control::JobTable& table, const control::Membership& members, store::Store& store);
+  RequiredData(control::JobTable& table, const control::Membership& members, store::Store& store,
+               const Settings& settings);
 
   // How safe it is. Not complete if the job table cannot be read. Waits in a fiber.
-  store::Protection protection(Reading reading = Reading::fresh);
+  store::Protection protection(Reading reading = Reading::fresh, Caches caches = Caches::counted);
   // The rest go by the table as protection() has last read it.
   // Up to so many of the jobs that need blocks which cannot be read. Waits in a fiber.
   std::set<std::string> jobs_with_gaps(std::size_t most);
@@ -36,14 +39,16 @@ class RequiredData {
   };
 
   void read_changes(Reading reading);
-  std::vector<pb::StoreRequired> all_blocks();
+  std::vector<pb::StoreRequired> all_blocks(Caches caches);
 
   control::JobTable& table_;
   const control::Membership& members_;
   store::Store& store_;
+  const Settings& settings_;
   std::uint64_t generation_ = 0;
   std::map<std::string, std::vector<pb::StoreRequired>> by_job_;
   std::map<std::string, Pin> pins_;    // by the job, which has ended
+  std::map<std::string, Pin> caches_;  // likewise
   std::set<std::string> provisional_;  // and unfinished
   control::Revision complete_to_ = 0;
   Index table_size_ = 0;

@@ -16,6 +16,7 @@
 namespace farsolve::node {
 namespace {
 
+constexpr char kNoBackup[] = "";  // as a request names it
 // As much as the parts that arrive whole may take.
 constexpr Bytes kAssemblyMemory = 64 * kMiB, kLeastPartCost = 256 * kKiB;
 constexpr Seconds kHoldTimeout{30}, kLongestPoll{2};
@@ -158,8 +159,13 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
 Assembler::~Assembler() = default;
 
 bool Assembler::knows(const UploadKey& upload, const PieceRecord& header, store::Redundancy of_parts) {
-  return staged_.knows(upload, header) &&
-         (of_parts == store::Redundancy::one_copy || !parity_->lacks_parity(upload, header));
+  if (!staged_.knows(upload, header)) return false;
+  if (of_parts == store::Redundancy::one_copy) return true;
+  if (store::ClusterMap(directory_.workers()).wanted_tolerance() != 1)
+    return !parity_->lacks_parity(upload, header);
+  // There are no stripes, so all of the part's pieces must have come with a backup.
+  const Index part = header.piece().part(upload.parts);
+  return has_backed_up(upload, part) && !progress_.at(upload.name()).at(part).backups.contains(kNoBackup);
 }
 
 std::shared_ptr<void> Assembler::note_storing(const UploadKey& upload, Index part) {
@@ -168,7 +174,9 @@ std::shared_ptr<void> Assembler::note_storing(const UploadKey& upload, Index par
 
 bool Assembler::has_backed_up(const UploadKey& upload, Index part) const {
   const auto parts = progress_.find(upload.name());
-  return parts != progress_.end() && parts->second.contains(part) && !parts->second.at(part).backups.empty();
+  if (parts == progress_.end() || !parts->second.contains(part)) return false;
+  const std::set<std::string>& backups = parts->second.at(part).backups;
+  return backups.size() > backups.count(kNoBackup);
 }
 
 void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecord>& records,
@@ -210,8 +218,15 @@ void Assembler::place(const UploadKey& upload, const std::vector<PieceRecord>& r
   as_backup.set_upload(upload.name());
   as_home.set_upload(upload.name());
   as_home.set_assembles(true);
-  if (line.size() == 1) return hold_at(line[0].name, as_home, records).value();
-  for (const std::size_t backup = spares_backups(disk_, store_, directory_, upload.parts) ? 0 : 1;;) {
+  const bool is_alone = line.size() == 1;
+  if (const store::ClusterMap cluster_map(directory_.workers()); is_alone && !needs_stripes(cluster_map)) {
+    if (cluster_map.wanted_tolerance() == 0) return hold_at(line[0].name, as_home, records).value();
+    throw Failure(error(Code::unavailable,
+                        "blocks need two workers that are live and do not drain, and only {} is",
+                        line[0].name));
+  }
+  for (const std::size_t backup = is_alone || spares_backups(disk_, store_, directory_, upload.parts) ? 0 : 1;
+       ;) {
     as_home.set_backup(line[backup].name);
     const Status backed_up = backup == 0 ? Status() : hold_at(line[backup].name, as_backup, records);
     const Status held = backed_up ? hold_at(line[0].name, as_home, records) : backed_up;
@@ -303,7 +318,7 @@ void Assembler::hold(const pb::HoldPieces& request, const std::vector<PieceRecor
   stage(upload, records, Reuse::soon);
   for (const Index part : parts) {
     Progress& progress = progress_[upload.name()][part];
-    if (!request.backup().empty()) progress.backups.insert(request.backup());
+    progress.backups.insert(request.backup());
     if (progress.state == Progress::assembling) progress.state = Progress::assembling_and_more_came;
     if (progress.state == Progress::waiting) assemble_in_background(upload, part);
   }

@@ -8,7 +8,7 @@
 namespace farsolve::node {
 namespace {
 
-constexpr Seconds kTimeForPass{3}, kTimeToAnswer{8}, kCallTimeout{30};
+constexpr Seconds kTimeForPass{3}, kTimeToCheck{2}, kTimeToAnswer{8}, kCallTimeout{30};
 // A pass that outlasts its question answers the next.
 constexpr Seconds kOutcomeLasts{10};
 constexpr Seconds kLookInterval{5};
@@ -38,7 +38,8 @@ PieceKeeper::PieceKeeper(Runtime& runtime, Rpc& rpc, const Directory& directory,
   service_ = rpc.serve<pb::HandOverPieces, pb::PiecesHeld>([this](const pb::HandOverPieces& request, Buffer) {
     if (request.for_good() && !directory_.self().draining)
       throw Failure(error(Code::unavailable, "it has not heard of its drain yet"));
-    hand_over({request.leaving().begin(), request.leaving().end()}).value();
+    request.leaving().empty() ? check_second_copies(request.membership()).value()
+                              : hand_over({request.leaving().begin(), request.leaving().end()}).value();
     return With{pb::PiecesHeld()};
   });
   scope_.spawn([this] {
@@ -68,6 +69,22 @@ Status PieceKeeper::hand_over(const std::set<std::string>& leaving) {
     if (pass_ == pass) pass_.reset();
     if (pass->leaving == leaving && pass->drains == drains) return *pass->outcome;
   }
+}
+
+// Pieces that come later have two copies before they are confirmed.
+Status PieceKeeper::check_second_copies(std::uint64_t membership) {
+  if (copies_seen_in_ != membership && !std::exchange(checks_copies_, true)) {
+    scope_.spawn([this, membership] {
+      const Status secured = capture([&] {
+        for (const UploadKey& upload : uploads_(true)) secure(upload, {});
+      });
+      if (secured) copies_seen_in_ = membership;
+      checks_copies_ = false;
+      pass_ended_.notify();
+    });
+  }
+  pass_ended_.wait_for(kTimeToCheck, [&] { return copies_seen_in_ == membership || !checks_copies_; });
+  return copies_seen_in_ == membership ? Status() : error(Code::unavailable, "some pieces may have one copy");
 }
 
 void PieceKeeper::secure(const UploadKey& upload, const std::set<std::string>& leaving) {

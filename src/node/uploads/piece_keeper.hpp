@@ -30,6 +30,7 @@ class PieceKeeper {
   };
 
   Status hand_over(const std::set<std::string>& leaving);
+  Status check_second_copies(std::uint64_t membership);
   // These throw Failure.
   void secure(const UploadKey& upload, const std::set<std::string>& leaving);
   void secure_part(const UploadKey& upload, Index part, const std::vector<Member>& holders,
@@ -41,6 +42,8 @@ class PieceKeeper {
   const Uploads uploads_;
   std::shared_ptr<Pass> pass_;  // that is under way, or whose outcome nobody has heard
   Signal pass_ended_;
+  std::optional<std::uint64_t> copies_seen_in_;  // the membership
+  bool checks_copies_ = false;
   Semaphore copying_;
   Scope scope_;
   Rpc::Registration service_;

@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "farsolve/store.pb.h"
 #include "node/uploads/assembler.hpp"
 #include "store/coding/erasure.hpp"
 #include "store/coding/plan.hpp"
@@ -65,6 +66,9 @@ PieceParity::PieceParity(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory
       scope_(runtime) {
   services_ = {rpc.serve<pb::StripeFragment, pb::StripeDone>([this](const auto& header, Buffer bytes) {
                  fragments_.add(header, bytes);
+                 // See drain_mark.hpp.
+                 if (directory_.self().draining)
+                   rpc_.call<pb::StoreDone>(rpc_.address(), pb::StoreDrained(), kWriteTimeout).value();
                  return With{pb::StripeDone()};
                }),
                rpc.serve<pb::FetchFragment, pb::StripeFragment>([this](const auto& request, Buffer) {

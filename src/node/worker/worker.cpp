@@ -249,7 +249,8 @@ void Worker::count_newcomers_while_coordinator() {
           for (auto& [name, newcomer] : newcomers) newcomer.fenced = true;
         }
         for (const auto reading : {RequiredData::Reading::recent, RequiredData::Reading::fresh}) {
-          const store::Protection protection = required_data_.protection(reading);
+          const store::Protection protection =
+              required_data_.protection(reading, RequiredData::Caches::left_out);
           if (!outlives_minority(protection, members_.workers())) return;
         }
         // Or workers that are a minority now could found a generation, by a roster from before they came.

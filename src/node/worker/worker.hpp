@@ -106,7 +106,7 @@ class Worker {
   matrix::PatchReader patch_reader_{seams_.runtime, seams_.rpc, store_, members_};
   Uploads uploads_;
   Jobs jobs_;
-  RequiredData required_data_{table_, members_, store_};
+  RequiredData required_data_{table_, members_, store_, config_.settings};
   CoordinatorMonitor coordinator_monitor_{seams_.runtime, seams_.rpc, members_};
   job::UtilisationMeter utilisations_{seams_.rpc};
   job::RefinementMemory refinement_memory_;

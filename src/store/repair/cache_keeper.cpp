@@ -1,6 +1,7 @@
 #include "store/repair/cache_keeper.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "core/probe.hpp"
 #include "store/coding/plan.hpp"
@@ -92,20 +93,27 @@ std::vector<BlockId> CacheKeeper::blocks_for_parity(const std::string& bucket, c
 
 bool CacheKeeper::has_room_for_parity(Bytes size, Purpose purpose) const {
   const auto cluster_map = peers_.cluster_map();
-  if (cluster_map->tolerance_for(Purpose::repair) < cluster_map->wanted_tolerance()) return false;
+  return cluster_map->tolerance_for(Purpose::repair) >= cluster_map->wanted_tolerance() &&
+         room_for_parity(purpose)(size);
+}
+
+std::function<bool(Bytes size)> CacheKeeper::room_for_parity(Purpose purpose) const {
+  const auto cluster_map = peers_.cluster_map();
   std::vector<Member> takers;
   for (const Member* worker : cluster_map->ring()) takers.push_back(*worker);
   const auto rooms = peers_.ask<pb::StoreRoom>(takers, pb::StoreAskRoom(), Peers::Wait::unless_silent);
-  const Bytes planned = planned_bytes_per_worker(size, *cluster_map);
-  Bytes share = kLeastRoomForParity + kSharesForParity * planned;
-  // That happens once, when the copies are there, and so cannot fight the collectors.
-  if (purpose == Purpose::put)
-    share =
-        std::min(share, kRoomBesideParity + planned - planned_bytes_per_worker(size, *cluster_map, false));
-  return std::ranges::all_of(takers, [&](const Member& worker) {
+  Bytes least = std::numeric_limits<Bytes>::max();
+  for (const Member& worker : takers) {
     const Bytes free = rooms.contains(worker.name) ? rooms.at(worker.name).free() : worker.disk_free;
-    return free >= collector_.kept_free(Portion::spares, worker.disk_total) + share;
-  });
+    least = std::min(least, free - collector_.kept_free(Portion::spares, worker.disk_total));
+  }
+  return [cluster_map, purpose, least](Bytes size) {
+    const Bytes planned = planned_bytes_per_worker(size, *cluster_map);
+    if (least >= kLeastRoomForParity + kSharesForParity * planned) return true;
+    // That happens once, when the copies are there, and so cannot fight the collectors.
+    return purpose == Purpose::put &&
+           least >= kRoomBesideParity + planned - planned_bytes_per_worker(size, *cluster_map, false);
+  };
 }
 
 std::vector<Holding> CacheKeeper::held_only_by(const std::vector<Member>& leaving, const std::string& bucket,

@@ -22,6 +22,8 @@ class CacheKeeper {
   std::vector<BlockId> blocks_for_parity(const std::string& bucket, const Inventory& found) const;
   // Whether a cache of this size would keep its parity. It asks the workers.
   bool has_room_for_parity(Bytes size, Purpose purpose) const;
+  // Asks them once, and tells of any size whether their disks have that room, however few are live.
+  std::function<bool(Bytes size)> room_for_parity(Purpose purpose) const;
 
   // The blocks of `bucket` that would be lost with the disks of `leaving` and of the draining workers.
   std::vector<Holding> held_only_by(const std::vector<Member>& leaving, const std::string& bucket,

@@ -17,7 +17,19 @@ constexpr Seconds kSilenceIsBelieved{2};
 constexpr std::size_t kMostUnderway = 128;
 constexpr Index kBucketsPerRound = 64, kRoundsAtOnce = 4;
 
-bool is_replaceable(const pb::StoreRequired& required) { return required.count() == 0; }
+bool is_cache(const pb::StoreRequired& required) {
+  const auto name = required.count() == 0 ? parse_bucket_name(required.bucket()) : std::nullopt;
+  return name && (name->kind == "matrix" || name->kind == "manifest" || name->kind == "patch");
+}
+
+bool is_replaceable(const pb::StoreRequired& required) {
+  return required.count() == 0 && !is_cache(required);
+}
+
+bool is_weak(const pb::StoreProtection& protection) {
+  return protection.under_protected() > 0 ||
+         (protection.has_tolerance() && protection.tolerance() < protection.wanted_tolerance());
+}
 
 bool is_wanting(const pb::StoreProtection& protection) {
   return protection.unreadable() + protection.under_protected() > 0;
@@ -42,9 +54,14 @@ void add_to(pb::StoreProtection& sum, const pb::StoreProtection& part) {
   }
 }
 
-ProtectionChecker::ProtectionChecker(Runtime& runtime, Peers& peers, AskRetention retention,
-                                     ReadBlob read_blob)
-    : peers_(peers), retention_(std::move(retention)), read_blob_(std::move(read_blob)), scope_(runtime) {}
+ProtectionChecker::ProtectionChecker(Runtime& runtime, Peers& peers, const CacheKeeper& cache_keeper,
+                                     AskRetention retention, ReadBlob read_blob, AskForRepair ask_for_repair)
+    : peers_(peers),
+      cache_keeper_(cache_keeper),
+      retention_(std::move(retention)),
+      read_blob_(std::move(read_blob)),
+      ask_for_repair_(std::move(ask_for_repair)),
+      scope_(runtime) {}
 
 pb::StoreProtection ProtectionChecker::assess(const pb::StoreAskProtection& ask) {
   // One of the two has yet to hear of a change, and the roll call may have left out a worker that we count.
@@ -61,19 +78,34 @@ pb::StoreProtection ProtectionChecker::assess(const pb::StoreAskProtection& ask)
     if (is_replaceable(required)) {
       if (!known.complete()) replaceable.push_back(required.bucket());
     } else if (!known.complete() ||
-               (known.unreadable() > 0 && now() - bucket.finding->began > kLookAgainAfter)) {
+               ((known.unreadable() > 0 || bucket.finding->retention == Retention::keep_copies) &&
+                now() - bucket.finding->began > kLookAgainAfter)) {
       take_inventory_soon(required);
     }
   }
   take_inventories_soon(std::move(replaceable));
   if (awaits_inventory)
     inventory_taken_.wait_for(kTimeout, [&] { return underway_.empty() && !many_underway_; });
+  const auto is_weak_cache = [&](const pb::StoreRequired& required) {
+    return is_cache(required) && is_weak(verdict(required, ask));
+  };
+  std::function<bool(Bytes)> has_room = [](Bytes) { return true; };
+  if (std::ranges::any_of(ask.required(), is_weak_cache))
+    has_room = cache_keeper_.room_for_parity(Purpose::repair);
 
   // A report that was slow to arrive may have brought back an older mark.
   for (const auto& [worker, mark] : ask.marks()) note_mark(worker, mark);
   pb::StoreProtection sum;
   sum.set_complete(true);
-  for (const pb::StoreRequired& required : ask.required()) add_to(sum, verdict(required, ask));
+  for (const pb::StoreRequired& required : ask.required()) {
+    const pb::StoreProtection part = verdict(required, ask);
+    if (is_cache(required) && is_weak(part)) {
+      if (part.complete() && !has_room(buckets_.at(required.bucket()).finding->size)) continue;
+      // There may have been no room at the scanner's last look.
+      if (part.under_protected() > 0) ask_for_repair_(required.bucket());
+    }
+    add_to(sum, part);
+  }
   return sum;
 }
 
@@ -83,7 +115,8 @@ pb::StoreProtection ProtectionChecker::verdict(const pb::StoreRequired& required
   if (known == buckets_.end() || !known->second.finding) return {};
   const Bucket& bucket = known->second;
   const Finding& finding = *bucket.finding;
-  pb::StoreProtection result = compare(required, bucket);
+  if (!is_cache(required) && finding.retention != Retention::keep) return {};
+  pb::StoreProtection result = is_cache(required) ? count_cache(finding) : compare(required, bucket);
   // What an earlier inventory missed may not have been put yet.
   if (is_wanting(result) && finding.began < bucket.required_since) return {};
   const bool may_have_healed =
@@ -129,6 +162,20 @@ pb::StoreProtection ProtectionChecker::compare(const pb::StoreRequired& required
   return result;
 }
 
+// Only the blocks that repair will mend add to the counts. To it, absent workers are a part of the minority.
+pb::StoreProtection ProtectionChecker::count_cache(const Finding& finding) {
+  pb::StoreProtection result;
+  result.set_wanted_tolerance(finding.wanted_tolerance);
+  if (finding.retention != Retention::cache && finding.retention != Retention::keep) return result;
+  for (const Block& block : finding.readable) {
+    count_block(result, block.tolerance,
+                finding.absent == 0 ? block.is_protected
+                                    : block.tolerance + finding.absent >= finding.wanted_tolerance);
+  }
+  result.set_blocks(result.under_protected());
+  return result;
+}
+
 void ProtectionChecker::take_inventory_soon(const pb::StoreRequired& required) {
   if (underway_.size() >= kMostUnderway || !underway_.insert(required.bucket()).second) return;
   scope_.spawn([this, required] {
@@ -154,7 +201,9 @@ void ProtectionChecker::take_inventory_now(const pb::StoreRequired& required) {
   side_by_side(read_manifest,
                [&] { found = take_inventory(peers_, name, {.wait = Peers::Wait::for_failure_timeout}); });
   // The job may have ended since the asker looked.
-  if (retention_(name, Retention::keep_copies).value() != Retention::keep) return forget(name);
+  const Retention retention = retention_(name, Retention::keep_copies).value();
+  if (is_cache(required)) return note(name, found, began, retention);
+  if (retention != Retention::keep) return forget(name);
   if (!manifest.empty() || !buckets_[name].manifest) buckets_[name].manifest = std::move(manifest);
   note(name, found, began);
 }
@@ -177,7 +226,8 @@ void ProtectionChecker::take_inventories_soon(std::vector<std::string> buckets) 
   });
 }
 
-void ProtectionChecker::note(const std::string& bucket, const Inventory& found, Instant began) {
+void ProtectionChecker::note(const std::string& bucket, const Inventory& found, Instant began,
+                             Retention retention) {
   std::optional<Finding>& finding = buckets_[bucket].finding;
   if (finding && finding->began > began) return;
   for (const auto& [worker, mark] : found.marks) note_mark(worker, mark);
@@ -191,8 +241,12 @@ void ProtectionChecker::note(const std::string& bucket, const Inventory& found, 
                     found.cluster_map->membership_hash(),
                     marks_version_,
                     found.cluster_map->wanted_tolerance(),
-                    {}};
+                    {},
+                    retention,
+                    std::ssize(found.cluster_map->workers()) - std::ssize(found.answered)};
   for (const auto& [id, health] : found.block_health) {
+    finding->size =
+        std::max(finding->size, std::max(kPageSize, health.block_size()) * std::ssize(found.block_health));
     if (!health.is_readable()) continue;
     // What may be trimmed at any moment is not counted on.
     const Index tolerance =

@@ -5,22 +5,28 @@
 #include <set>
 
 #include "store/remote/inventory.hpp"
-#include "store/repair/garbage_collector.hpp"
+#include "store/repair/cache_keeper.hpp"
 
 namespace farsolve::store {
 
 // Compares the blocks that must exist with what inventories have found. The disks alone cannot tell: they
 // hold the remains of interrupted puts, and nothing of a block that is lost.
+//
+// A cache counts with the blocks that can be read, unless it is weak and the disks lack room for its parity.
 class ProtectionChecker {
  public:
   using ReadBlob = std::function<Result<Buffer>(const pb::Blob&)>;
 
-  ProtectionChecker(Runtime& runtime, Peers& peers, AskRetention retention, ReadBlob read_blob);
+  using AskForRepair = std::function<void(const std::string& bucket)>;
+
+  ProtectionChecker(Runtime& runtime, Peers& peers, const CacheKeeper& cache_keeper, AskRetention retention,
+                    ReadBlob read_blob, AskForRepair ask_for_repair);
 
   // Takes inventory of the buckets of which nothing current is known, and waits a little for that.
   pb::StoreProtection assess(const pb::StoreAskProtection& ask);
 
-  void note(const std::string& bucket, const Inventory& found, Instant began);
+  void note(const std::string& bucket, const Inventory& found, Instant began,
+            Retention retention = Retention::keep);
   void forget(const std::string& bucket) { buckets_.erase(bucket); }
   void forget_all_but(const std::set<std::string>& buckets);
 
@@ -39,6 +45,9 @@ class ProtectionChecker {
     Index marks_version;
     Index wanted_tolerance;
     std::vector<Block> readable;  // sorted by index
+    Retention retention;
+    Index absent;  // the workers that did not answer, live or not
+    Bytes size = 0;
   };
   struct Bucket {
     std::optional<Finding> finding;
@@ -48,6 +57,7 @@ class ProtectionChecker {
   };
 
   static pb::StoreProtection compare(const pb::StoreRequired& required, const Bucket& bucket);
+  static pb::StoreProtection count_cache(const Finding& finding);
   // Not complete unless it is current.
   pb::StoreProtection verdict(const pb::StoreRequired& required, const pb::StoreAskProtection& ask) const;
   void note_mark(const std::string& worker, std::uint64_t mark);
@@ -57,8 +67,10 @@ class ProtectionChecker {
   void take_inventories_soon(std::vector<std::string> buckets);
 
   Peers& peers_;
+  const CacheKeeper& cache_keeper_;
   const AskRetention retention_;
   const ReadBlob read_blob_;
+  const AskForRepair ask_for_repair_;
   std::map<std::string, Bucket> buckets_;
   std::map<std::string, std::uint64_t> marks_;  // as last heard, by worker
   Index marks_version_ = 0;                     // rises when one changes, which outdates all findings

@@ -61,7 +61,11 @@ RepairScanner::RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStor
       copy_sender_(copy_sender),
       cache_keeper_(cache_keeper),
       retention_(std::move(retention)),
-      protection_checker_(runtime, peers, retention_, std::move(read_blob)),
+      protection_checker_(runtime, peers, cache_keeper, retention_, std::move(read_blob),
+                          [this](const std::string& bucket) {
+                            if (!watched_buckets_.contains(bucket) || !watched_buckets_.at(bucket).due)
+                              alerted_.insert(bucket);
+                          }),
       changed_at_(runtime.now()),
       unsettled_since_(changed_at_),
       change_notifier_(runtime, peers, local_store),
@@ -174,7 +178,7 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   }
   const Instant began = now();
   const Inventory found = take_inventory(peers_, bucket, {.wait = Peers::Wait::for_failure_timeout});
-  only_copies ? protection_checker_.forget(bucket) : protection_checker_.note(bucket, found, began);
+  protection_checker_.note(bucket, found, began, only_copies ? retention.value() : Retention::keep);
   Purpose purpose = only_copies ? Purpose::copies : Purpose::repair;
   std::vector<BlockId> wanting =
       watched.is_cache ? cache_keeper_.blocks_to_copy(found) : needing_repair(found, purpose);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "farsolve/assembly.pb.h"
 #include "store/remote/bucket_shards.hpp"
 #include "store/remote/inventory.hpp"
 
@@ -105,6 +106,18 @@ void count_weak_stripes(Protection& protection, Rpc& rpc, const ClusterMap& clus
   pb::StripesInDoubt hint;
   hint.set_upload(upload);
   for (const std::size_t shard : shards) rpc.tell(live[shard].address, hint, {}, Priority::urgent);
+}
+
+void count_lone_pieces(Protection& protection, Rpc& rpc, const ClusterMap& cluster_map) {
+  if (cluster_map.wanted_tolerance() != kToleranceOfCopies) return;
+  const std::vector<Member> live = cluster_map.live();
+  pb::HandOverPieces request;
+  request.set_membership(cluster_map.membership_hash());
+  for_each_index(std::ssize(live), std::max<Index>(1, std::ssize(live)), [&](Index i) {
+    if (!ask_despite_resets([&] { return rpc.call<pb::PiecesHeld>(live[i].address, request, kListTimeout); },
+                            [](const auto& one) { return one.ok(); }))
+      ++protection.blocks, ++protection.under_protected, protection.tolerance = 0;
+  }).value();
 }
 
 void count_weak_parts(Protection& protection, Rpc& rpc, Peers& peers, const std::string& upload,

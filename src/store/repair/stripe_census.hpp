@@ -37,7 +37,10 @@ void add_to(StripeSurvey& survey, const Member& worker, const pb::Stripes& reply
 // Counts the upload's weak stripes as blocks in repair, and tells those who mend them. Waits in a fiber.
 void count_weak_stripes(Protection& protection, Rpc& rpc, const ClusterMap& cluster_map,
                         const std::string& upload);
-// The same for its stored parts.
+// A cluster that is too small for stripes keeps two copies of each piece. This has the workers see to those,
+// of all uploads, and counts each that cannot as a block in repair.
+void count_lone_pieces(Protection& protection, Rpc& rpc, const ClusterMap& cluster_map);
+// As for stripes, for an upload's stored parts.
 void count_weak_parts(Protection& protection, Rpc& rpc, Peers& peers, const std::string& upload,
                       const std::string& bucket);
 

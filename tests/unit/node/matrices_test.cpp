@@ -121,6 +121,19 @@ class Matrices : public testing::Test {
     for (const std::string& name : names) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
   }
 
+  store::Protection figures() {
+    store::Protection shown;
+    const auto count = [](Worker& w) { return Result(w.required_data().protection()); };
+    EXPECT_TRUE(eventually([&] { return (shown = cluster.at("a1", count).value()).complete; }));
+    return shown;
+  }
+  bool gets_the_all_clear() {
+    const auto is_clear = [](const store::Protection& shown) {
+      return shown.tolerance >= 3 && shown.under_protected + shown.unreadable == 0;
+    };
+    return eventually([&] { return is_clear(figures()); }, Seconds(100));
+  }
+
   static constexpr std::array kWorkers{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
   static constexpr std::size_t kParts = 32;
   static constexpr Bytes kX = 160 * kNumberBytes, kA = 160 * kX;
@@ -154,17 +167,56 @@ TEST_F(Matrices, ACacheOutlivesAMinorityFromItsAcknowledgementOnAndThenAnother) 
   });
 }
 
-TEST_F(Matrices, TheAllClearIsExpectedToFailToWaitForTheParityOfACache) {
+TEST_F(Matrices, TheAllClearWaitsForTheParityOfACache) {
   cluster.run([&] {
     solve("job");
     wipe({"b1", "c1", "d1"});
     ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
-    const auto count = [](Worker& w) { return Result(w.required_data().protection()); };
-    Index weak = 0;
-    store::Protection figures;
-    ASSERT_TRUE(eventually([&] { return (figures = cluster.at("a1", count).value()).complete; }));
-    for (const store::Holding& part : parts()) weak += !part.protected_fully;
-    EXPECT_NONFATAL_FAILURE(EXPECT_GE(figures.under_protected, weak), "under_protected");
+    const store::Protection shown = figures();
+    const Index weak = std::ranges::count(parts(), false, &store::Holding::protected_fully);
+    ASSERT_GT(weak, 0);
+    EXPECT_GE(shown.under_protected, weak);
+    ASSERT_TRUE(gets_the_all_clear());
+    wipe({"a2", "b2", "c2"});
+    EXPECT_EQ(solve("case", {}, "job").state(), pb::SOLVED);
+  });
+}
+
+TEST_F(Matrices, TheAllClearWaitsForACacheOnlyWhileTheDisksHaveRoomForItsParity) {
+  cluster.leave_no_room_for_parity_of_caches();
+  cluster.run([&] {
+    solve("job");
+    sleep_for(Seconds(100));
+    EXPECT_TRUE(gets_the_all_clear());
+    for (const char* name : kWorkers) cluster.world.node(name).drive().set_capacity(kGiB);
+    EXPECT_EQ(figures().tolerance, 1);
+    ASSERT_TRUE(gets_the_all_clear());
+    EXPECT_TRUE(std::ranges::all_of(parts(), &store::Holding::protected_fully));
+  });
+}
+
+// Repair leaves it alone, since the absent workers are a part of the minority that it must outlive.
+TEST_F(Matrices, WhileWorkersAreDownTheFiguresPromiseNoMoreThanACacheCanSpare) {
+  cluster.run([&] {
+    solve("job");
+    for (const char* name : {"b1", "c1"}) cluster.world.node(name).crash();
+    sleep_for(Seconds(200));
+    const store::Protection shown = figures();
+    EXPECT_EQ(shown.under_protected, 0);
+    EXPECT_EQ(shown.tolerance, std::ranges::min(parts(), {}, &store::Holding::tolerance).tolerance);
+  });
+}
+
+TEST_F(Matrices, ACacheThatIsEvictedOrExpiredDoesNotHoldBackTheAllClear) {
+  cluster.run([&] {
+    solve("job");
+    fill_for_a_while({kWorkers.begin(), kWorkers.end()});
+    ASSERT_FALSE(matrix().stored);
+    EXPECT_TRUE(gets_the_all_clear());
+    solve("later");
+    sleep_for(Seconds(1001));
+    wipe({"b1", "c1", "d1"});
+    EXPECT_TRUE(gets_the_all_clear());
   });
 }
 

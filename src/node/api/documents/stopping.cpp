@@ -76,6 +76,11 @@ bool keeps_quorum(const Names& stopping, const control::Quorum& quorum) {
   return 2 * voters.size() > quorum.voters.size() && std::ssize(sites) >= quorum.needed_sites;
 }
 
+// Of those, only the last copies are in the way, and they are looked for apart.
+store::Protection protection_without_caches(Worker& worker) {
+  return worker.required_data().protection(RequiredData::Reading::fresh, RequiredData::Caches::left_out);
+}
+
 // `stopping` counts the live ones. Those that are down are in no count, but may have what the others lack.
 std::string objection_of_store(Index stopping, bool some_are_down, const store::Protection& protection) {
   if (!protection.complete) return "the store is still counting its blocks";
@@ -227,7 +232,7 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   std::vector<Member> workers = member_snapshot.workers;
   std::erase_if(workers, [&](const Member& member) { return !names.contains(member.name); });
   if (workers.empty()) return {};
-  const store::Protection protection = worker.required_data().protection();
+  const store::Protection protection = protection_without_caches(worker);
   // One that has come back meanwhile may be in that count.
   for (const Member& latest : worker.members().workers()) {
     const auto named = std::ranges::find(workers, latest.name, &Member::name);
@@ -252,6 +257,15 @@ Drains state_of_drains(Worker& worker, const store::Protection& protection) {
   const bool some_are_down = std::erase_if(leaving, [](const Member& member) { return !member.live; }) > 0;
   std::erase_if(leaving, [](const Member& member) { return !member.draining; });
   if (leaving.empty()) return {};
+  // The figures count on the old copies of those that the store has had to keep on.
+  const store::ClusterMap cluster_map(worker.members().workers());
+  control::Transaction unmark;
+  for (const Member& leaver : leaving) {
+    if (!cluster_map.find(leaver.name)->draining)
+      unmark.erasures.push_back(control::KeyRange::only(handover_key(leaver.name)));
+  }
+  if (!unmark.erasures.empty() && worker.members().quorum().check())
+    std::ignore = worker.etcd().commit(unmark);
   // They may have fragments that the others will need when they return.
   if (some_are_down && (!protection.complete || protection.unreadable > 0)) {
     return {{},
@@ -279,9 +293,9 @@ Drains state_of_drains(Worker& worker, const store::Protection& protection) {
 }
 
 std::string objection_to_forgetting_the_down(Worker& worker) {
-  store::Protection protection = worker.required_data().protection();
+  store::Protection protection = protection_without_caches(worker);
   for (const Instant deadline = now() + kTimeToCount; !protection.complete && now() < deadline;)
-    sleep_for(kAskAgainAfter), protection = worker.required_data().protection();
+    sleep_for(kAskAgainAfter), protection = protection_without_caches(worker);
   if (!protection.complete || protection.unreadable > 0) return objection_of_store(0, true, protection);
   return objection_for_the_down(worker);
 }

@@ -96,10 +96,10 @@ class LeavingWithFlushedColumns : public Leaving {
     });
   }
 
-  bool gets_the_all_clear() {
+  bool gets_the_all_clear(Index tolerance = 3) {
     for (int look = 0; look < 240; ++look, sleep_for(Seconds(1))) {
       const Json figures = send("GET", "/v1/cluster", "b1")["protection"];
-      if (figures["complete"] == true && figures["tolerance"] >= 3) return true;
+      if (figures["complete"] == true && figures["tolerance"] >= tolerance) return true;
     }
     return false;
   }
@@ -207,6 +207,39 @@ TEST_F(LeavingWithFlushedColumns, AndStillDoesWhenItsWorkersHaveRestarted) {
     replace_disks(newcomers);
     restart({"a1", "b1", "c1", "d1"});
     EXPECT_FALSE(gets_the_all_clear());
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, HoldsBackTheAllClearOfFourWorkersUntilEachPieceHasTwoCopies) {
+  run([&] {
+    for (const std::string name : {"a2", "b2", "c2", "d2"}) retire({name});
+    sleep_for(Seconds(20));
+    put_half(0);
+    EXPECT_EQ(send("GET", "/v1/cluster")["protection"]["under_protected"], 0);
+    const auto replace = [&](const std::string& name) {
+      cluster.world.node(name).wipe(), cluster.world.node(name).restart();
+      ASSERT_TRUE(comes_to_be(name, "live"));
+    };
+    fill_all_but("b1", 1);
+    replace("b1"), fill("b1", 1);
+    EXPECT_FALSE(gets_the_all_clear(1));
+    fill_all_but("", 0);
+    for (const std::string name : {"c1", "d1", "a1"}) {
+      ASSERT_TRUE(gets_the_all_clear(1));
+      replace(name);
+    }
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, GivesThemParityThoughOnlyOneWorkerTakesThem) {
+  run([&] {
+    for (const std::string name : {"a2", "b2", "c2", "d2"}) send("POST", "/v1/workers/" + name + "/drain");
+    take_down({"b1", "c1", "d1"});
+    put_half(0);
+    for (const char* name : {"b1", "c1", "d1"}) cluster.world.node(name).restart();
+    replace_disk("a1");
+    expect_the_other_half_to_suffice();
   });
 }
 
@@ -459,6 +492,21 @@ TEST_F(LeavingSitesOfOne, ByRemovalTakesForceIfTheStoreHasNeededTheDrainedWorker
     for (const char* name : {"c1", "d1"}) ASSERT_TRUE(comes_to_be(name, "drained"));
     take_down({"c1", "d1"});
     EXPECT_EQ(refusal_of("DELETE", "/v1/workers/c1"), "");
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST_F(LeavingSitesOfOne, ByRemovalTakesForceIfOnlyTheDrainedWorkersOldCopiesAreLeft) {
+  run([&] {
+    for (const std::string name : {"b1", "d1"}) send("POST", "/v1/workers/" + name + "/drain");
+    sleep_for(Seconds(10)), solve();
+    send("DELETE", "/v1/workers/b1/drain"), drain_half();
+    // Nobody asks for the cluster's state from here on.
+    cluster.world.node("b1").wipe(), sleep_for(Seconds(60));
+    cluster.world.node("a1").wipe(), cluster.world.node("c1").crash(), cluster.world.node("b1").restart();
+    sleep_for(Seconds(60));
+    ASSERT_THAT(refusal_of("DELETE", "/v1/workers/c1"), HasSubstr("--force"));
+    for (const char* name : {"a1", "c1"}) cluster.world.node(name).restart();
     EXPECT_TRUE(cluster.result("a1", "job"));
   });
 }

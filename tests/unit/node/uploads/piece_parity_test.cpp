@@ -230,6 +230,34 @@ TEST_F(FlushedColumns, GetParityWhenFourWorkersGrowToEight) {
   });
 }
 
+TEST_F(FlushedColumns, OfFourWorkersAreAskedForAgainIfOnlyASenderThatStayedHasSentThem) {
+  Cluster four(1, 1);
+  four.settings.defer_parity_from_n = 0;
+  four.run([&] {
+    const RunOfJob run{"job", parts, system.submission.run};
+    const std::vector<PieceRecord> records = half_from(0);
+    const auto send = [&](bool stays, const PieceRecord& record) {
+      const auto put = [&](Worker& w) {
+        w.uploads().create("job", {kOrder}, {}, {}, {}, {.rereadable = stays, .run = run.run}).value();
+        return w.uploads().put_pieces(run, record.bytes());
+      };
+      four.at("a1", put).value();
+    };
+    const auto is_known = [&](const PieceRecord& record) {
+      const auto ask = [&](Worker& w) {
+        return w.uploads().missing_pieces(run, record.bytes().slice(0, PieceRecord::kHeaderSize));
+      };
+      return std::ranges::any_of(Names{"a1", "b1", "c1", "d1"},
+                                 [&](const auto& name) { return four.at(name, ask)->empty(); });
+    };
+    send(true, records[0]);
+    EXPECT_TRUE(is_known(records[0]));
+    send(false, records[1]);
+    EXPECT_TRUE(is_known(records[1]));
+    EXPECT_FALSE(is_known(records[0]));
+  });
+}
+
 TEST_F(FlushedColumns, TheCountIsExpectedToFailToShowThoseThatAMajorityOfTheDisksHasTaken) {
   cluster.run([&] {
     put_half(0).value();
@@ -253,6 +281,26 @@ TEST_P(FlushedAndIdle, OutliveTheirClaimOnShortDisks) {
     cluster.at("a1", [&](Worker& worker) { return worker.table().update("job", lapse); }).value();
     for (world::Node& node : cluster.world.nodes())
       node.drive().set_taken_by_others(node.drive().space().free - kGiB);
+    sleep_for(Seconds(300));
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_P(FlushedAndIdle, OutliveAnotherRunWhoseLargerShapeFindsNoRoom) {
+  cluster.run([&] {
+    (GetParam() ? cluster.upload("a1", system) : put_half(0)).value();
+    const auto has_stalled_once = [](pb::Job& job) {
+      return job.mutable_claim()->set_stalled_at_s(this_runtime().cluster_time_s()), Status();
+    };
+    cluster.at("a1", [&](Worker& worker) { return worker.table().update("job", has_stalled_once); }).value();
+    for (world::Node& node : cluster.world.nodes())
+      node.drive().set_taken_by_others(node.drive().space().free - kGiB);
+    sleep_for(Seconds(60));
+    const auto larger = cluster.once_at("b1", [&](Worker& worker) {
+      return worker.uploads().create("job", {20000}, {}, {}, {}, {.run = run_called("larger")});
+    });
+    ASSERT_FALSE(larger);
+    ASSERT_EQ(larger.error().code, Code::no_space) << larger.error().message;
     sleep_for(Seconds(300));
     expect_the_other_half_to_suffice();
   });

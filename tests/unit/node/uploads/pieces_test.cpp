@@ -384,9 +384,11 @@ TEST_P(Pieces, AndSoDoTheirPartsOnDisksThatKeepNoCaches) {
 }
 
 TEST_P(Pieces, OnSuchDisksTheyGoSoonAfterTheirRoomWasRefused) {
+  senders_stay = true;
   fill_two_thirds_of_the_disks();
   cluster.run([&] {
     put("a1", columns(0, 30)).value();
+    ASSERT_GT(staged_files(), 0);
     send_back_into_the_line("there is no room");
     EXPECT_TRUE(world::eventually([&] { return staged_files() == 0; }, Seconds(10)));
   });
@@ -394,6 +396,7 @@ TEST_P(Pieces, OnSuchDisksTheyGoSoonAfterTheirRoomWasRefused) {
 
 // As when the sender of a larger shape dies together with its worker.
 TEST_P(Pieces, AndInTimeIfNobodyStaysToAskForIt) {
+  senders_stay = true;
   fill_two_thirds_of_the_disks();
   cluster.run([&] {
     put("a1", columns(0, 30)).value();
