@@ -40,7 +40,8 @@ def test_a_pin_is_renewed_while_the_quota_of_jobs_is_used_up(cluster: Cluster, s
 
 @pytest.mark.usefixtures("configured")
 @pytest.mark.parametrize("kind", ["real", "complex"])
-def test_a_model_that_computes_no_b_is_factored_and_may_be_again(cluster: Cluster, scratch: Path, kind: str) -> None:
+def test_a_model_that_computes_no_b_is_factored_and_may_be_again(cluster: Cluster, scratch: Path,
+                                                                 kind: str) -> None:
     (data := scratch / "data").write_text(f"{N} {kind}")
     subprocess.run(f"cc -static -Dfarsolve_model_rhs=unused {ROOT}/tests/models/wayward.c "
                    "$(pkg-config --cflags --libs farsolve-model) -o model", shell=True, check=True,
