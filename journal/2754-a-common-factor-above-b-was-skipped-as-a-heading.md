@@ -6,7 +6,7 @@ Found by an independent check of the clients.
 
 **Cause.** The star is a word, so the line was a heading.
 
-**Fix.** A number and a star, alone on a line above the numbers, are refused with the cause. Applying the factor would solve for four digits that the user never chose to round to.
+**Fix.** A line above the numbers that ends in a number and `*` or `×` is refused with the cause, and so is Octave's "Common scale factor". A second check showed that the first fix knew only one spelling. Applying the factor would solve for four digits that the user never chose to round to.
 
 **Test.** `Tables.ACommonFactorIsNoHeading`, seen to fail.
 

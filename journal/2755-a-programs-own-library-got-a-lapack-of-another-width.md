@@ -11,3 +11,5 @@ Found by an independent check of the clients.
 **Test.** `test_a_library_of_the_programs_own_gets_no_lapack_of_another_width`, seen to fail. It also runs the 32-bit program.
 
 **Cost.** A library that names no LAPACK can now be ended where its program would be. `FARSOLVE_LAPACK` or pkg-config's flags serve both.
+
+**A second check** found two gaps in the first fix, both mended. A library that was itself linked with the stand-in was still served 32-bit pivots, since the search for its own routine found ours. And a 32-bit library that names OpenBLAS was ended, though no linker can have dropped a LAPACK for it.

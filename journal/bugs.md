@@ -592,3 +592,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2805 [The all-clear of four workers left out flushed pieces](2805-the-all-clear-of-four-workers-left-out-pieces.md)
 - 2806 [Remove trusted a drain's mark when the old copies counted again](2806-remove-trusted-a-mark-when-old-copies-counted-again.md)
 - 2807 [A repeat without --stay confirmed pieces that had one copy](2807-a-repeat-confirmed-pieces-with-one-copy.md)
+- 2757 [Changed factors went to the real library](2757-changed-factors-went-to-the-real-library.md)

@@ -65,6 +65,12 @@ bool names_a_lapack(const Linkage& linked) {
   });
 }
 
+bool is_linked_with_us(const Linkage& linked) {
+  return std::ranges::any_of(linked.names(DT_NEEDED), [](std::string_view needed) {
+    return needed.starts_with("libfarsolve_lapack");
+  });
+}
+
 // Of the programs and libraries that were linked with us and name no LAPACK, whoever is calling.
 struct Relinked {
   std::vector<std::string_view> found_in;  // the name of the library that has the routine, if it has one
@@ -77,12 +83,13 @@ struct Relinked {
     ::dl_iterate_phdr(look, this);
   }
 
+  bool is_named_by(const Linkage& linked) const {
+    return found_in.empty() || std::ranges::count(linked.names(DT_NEEDED), found_in[0]) > 0;
+  }
+
   void note(const Linkage& linked) {
-    const auto needed = linked.names(DT_NEEDED);
-    const auto is_ours = [](std::string_view name) { return name.starts_with("libfarsolve_lapack"); };
-    if (std::ranges::none_of(needed, is_ours) || names_a_lapack(linked)) return;
-    exist = true, all_by_gnu_ld &= linked.is_by_gnu_ld();
-    all_name_it &= found_in.empty() || std::ranges::count(needed, found_in[0]) > 0;
+    if (!is_linked_with_us(linked) || names_a_lapack(linked)) return;
+    exist = true, all_by_gnu_ld &= linked.is_by_gnu_ld(), all_name_it &= is_named_by(linked);
   }
 };
 
@@ -100,9 +107,12 @@ bool may_be_anothers(const void* routine, const std::string& symbol, const void*
   const Dl_info from = library_with(caller);
   const void* const its_own = symbol_in(from.dli_fname, symbol);
   const bool is_a_lapack = its_own && library_with(its_own).dli_fbase == from.dli_fbase;
-  if (is_a_lapack || names_a_lapack(Linkage(caller))) return its_own && has_another_width(from.dli_fname);
-  return !(relinked.all_name_it && (relinked.all_by_gnu_ld || width == 8)) ||
-         std::ranges::any_of(loaded_libraries(), has_another_width);
+  const Linkage calling(caller);
+  if (is_a_lapack || (its_own && names_a_lapack(calling))) return has_another_width(from.dli_fname);
+  const bool is_chosen = names_a_lapack(calling) ||
+                         (!is_linked_with_us(calling) && relinked.is_named_by(calling)) ||
+                         (relinked.all_name_it && (relinked.all_by_gnu_ld || width == 8));
+  return !is_chosen || std::ranges::any_of(loaded_libraries(), has_another_width);
 }
 
 void* hidden_by_us(const std::string& symbol, const void* caller) {

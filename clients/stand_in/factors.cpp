@@ -103,7 +103,7 @@ std::shared_ptr<Factors> Factors::enter(Marks marks, const farsolve_array& a, in
 }
 
 bool Factors::stands_in(const farsolve_array& a) {
-  if (Marks::begin(a)) return true;
+  if (Marks::border(a)) return true;
   if (!has_failed) return false;
   if (const std::lock_guard lock(table_mutex); !unfactored.contains({a.rows, a.cols})) return false;
   const uint64_t checksum = checksum_of(a);

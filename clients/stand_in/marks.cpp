@@ -120,6 +120,17 @@ bool Marks::begin(const farsolve_array& a) {
   return a.rows > 0 && a.cols > 0 && (format.load(a.data) & format.tag_bits) == format.tag;
 }
 
+bool Marks::border(const farsolve_array& a) {
+  const Format& format = format_of(a.type);
+  const auto has_any = [&](const char* column) {
+    for (int64_t at = 0, size = column_bytes(a); at < size; at += format.bytes) {
+      if ((format.load(column + at) & format.tag_bits) == format.tag) return true;
+    }
+    return false;
+  };
+  return a.cols > 0 && (has_any(column_of(a, 0)) || has_any(column_of(a, a.cols - 1)));
+}
+
 int Marks::fewest_columns(int type) { return format_of(type).digits; }
 
 void Marks::put_in(const MarkedArray& a) const {

@@ -32,6 +32,8 @@ struct Marks {
   static Marks read(const farsolve_array& a);
   // Whether `a` begins with any mark, even one that has been computed with.
   static bool begin(const farsolve_array& a);
+  // Whether its first or last column has any. A program may have changed the others, or its first entry.
+  static bool border(const farsolve_array& a);
   // A float has room for only a part of the key, so the columns take turns.
   static int fewest_columns(int type);
 

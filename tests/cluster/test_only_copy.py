@@ -179,17 +179,20 @@ def test_openblas_does_not_pass_for_a_lapack_that_the_linker_has_dropped(scratch
                FARSOLVE_LAPACK="libopenblas.so.0").stdout == SIGNS
 
 
-@pytest.mark.parametrize("linker, names_it", [("bfd", True), ("gold", True), ("gold", False)])
+@pytest.mark.parametrize("linker, names", [("bfd", "{}"), ("gold", "{}"), ("gold", ""),
+                                           ("bfd", f"-Wl,--no-as-needed {STAND_IN} -Wl,--no-as-needed {{}}")],
+                         ids=["bfd", "gold", "bare", "relinked"])
 def test_a_library_of_the_programs_own_gets_no_lapack_of_another_width(scratch: Path, linker: str,
-                                                                       names_it: bool) -> None:
+                                                                       names: str) -> None:
     def start(integers: str, lapack: str, code: int) -> subprocess.CompletedProcess[str]:
-        own = f"gfortran -shared -fPIC {integers} {CALLERS}/determinant.f90 {names_it * lapack} -o libown.so"
+        own = f"gfortran -shared -fPIC {integers} {CALLERS}/determinant.f90 {names.format(lapack)}"
         link = f"gfortran -fuse-ld={linker} -Wl,--no-as-needed ./libown.so {STAND_IN} {lapack}"
-        return run(scratch, f"{own}; {link} -Wl,--no-as-needed -lopenblas; ./a.out", code, FARSOLVE_FROM_N=99)
+        return run(scratch, f"{own} -o libown.so; {link} -Wl,--no-as-needed -lopenblas; ./a.out", code,
+                   FARSOLVE_FROM_N=99)
 
     assert not start("-fdefault-integer-8", "-l:liblapack64.so.3", 2).stdout
-    if names_it:
-        assert start("", "-llapack", 0).stdout == SIGNS
+    for lapack in ("-llapack", "-lopenblas") if names == "{}" else ():
+        assert start("", lapack, 0).stdout == SIGNS
 
 
 def either_width(flags: str) -> str:
@@ -208,6 +211,15 @@ def test_sound_programs_of_either_width_can_be_the_same_file(scratch: Path) -> N
 def test_a_narrow_program_whose_lapack_was_dropped_is_served(scratch: Path, place: int) -> None:
     build = either_width(f"-DINTEGER=int -DINFO_AT={place} -llapack")
     assert run(scratch, f"{build}; ./a.out").stdout.rstrip("\0") == "\2\0\0\0\2"
+
+
+def test_factors_whose_first_row_and_column_were_changed_are_refused(cluster: Cluster, scratch: Path) -> None:
+    run_python(scratch, """
+        lu, pivots = sl.lu_factor(a)
+        lu[0], lu[:, 0], lu[0, 0] = 0, 0, 1
+        found, info = sl.lapack.dgetrs(lu, pivots, x)
+        assert info == -4 and np.isnan(found).all()
+        """, cluster.config)
 
 
 def test_the_pivots_give_the_sign_of_the_determinant(cluster: Cluster, scratch: Path) -> None:

@@ -103,7 +103,10 @@ class Reading {
         continue;
       }
       if (rows == 0 && is_common_factor(line))
-        refuse(*file_, "has a common factor on line {}; write the array with save or writematrix", line_);
+        refuse(*file_,
+               "has a common factor on line {}; write the array with save or writematrix, or put # before a "
+               "heading",
+               line_);
       has_gap_ = empty_row_ > 0;
       split_into_cells(line, delimiter_.sign, cells);
       // It would look like a row once columns= has left the index out.

@@ -81,11 +81,13 @@ bool begins_with_missing_value(std::string_view text) {
 }
 
 bool is_common_factor(std::string_view line) {
-  std::vector<std::string_view> cells;
-  const std::size_t star = line.find('*');
-  if (star == line.npos || line.find_first_not_of(" \t", star + 1) != line.npos) return false;
-  split_into_cells(line.substr(0, star), ' ', cells);
-  return cells.size() == 1 && is_a_number_of_its_own(cells[0]);
+  const auto trim = [&] { line = line.substr(0, line.find_last_not_of(" \t") + 1); };
+  if (line.starts_with("Common scale factor")) return true;
+  trim();
+  const std::string_view times = line.ends_with('*') ? "*" : "×";
+  if (!line.ends_with(times) || line.find(times) != line.size() - times.size()) return false;
+  line.remove_suffix(times.size()), trim();
+  return !line.empty() && is_digit(line.back());
 }
 
 Index numbers_at_start_of(std::string_view line) {

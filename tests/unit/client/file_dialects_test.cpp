@@ -121,7 +121,8 @@ TEST(Tables, TheNumbersOfNodesMayHaveGapsAndComeInAnyOrder) {
 }
 
 TEST(Tables, ACommonFactorIsNoHeading) {
-  for (const char* factor : {"   1.0e+03 *", "1.0000e-04  *  \r", "1000*"})
+  for (const char* factor : {"   1.0e+03 *", "1.0000e-04  *  \r", "1000*", "10^3 ×", "b = 1.0e+03 *",
+                             "Common scale factor is 1000"})
     EXPECT_THAT(read("b =\n\n"s + factor + "\n\n  0.5\n  2.5\n"), HasSubstr("factor on line 3")) << factor;
   EXPECT_EQ(read("b =\n\n  0.5\n  2.5\n"), "0.5; 2.5");
   EXPECT_EQ(read("* case 2 *\n  0.5\n  2.5\n"), "0.5; 2.5");
