@@ -9,5 +9,5 @@ The small jobs had computed for a tenth of a second by then. Nor does a worker's
 
 **Tried and undone.** A cluster that moves no tiles passes. But the test would then not notice if small jobs came to make a worker look slow. So it stays as it was, and needs a machine that is not overloaded.
 
-**Not changed.** In the same run, `test_all_keys_are_renewed_while_jobs_run…` waited 600 s for a job. Its voters run without the right to go first, and kept losing their quorum.
-When we repeated that at a load of 300, the job went on, by 24 steps of 500 in 90 s. With that right it made 339 steps in 100 s once, and twice ended sooner.
+**Not changed.** In the same run, `test_all_keys_are_renewed_while_jobs_run…` waited 600 s for a job. Its logs were not kept. Its voters run without the right to go first.
+When we repeated its last part at a load of 300, they kept losing their quorum, and the job went on by 24 steps of 500 in 90 s. With that right it made 339 steps in 100 s once, and twice ended sooner.
