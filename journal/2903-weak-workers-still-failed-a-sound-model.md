@@ -16,3 +16,5 @@
 **Cost.** A model that hangs at its trial takes up to 30 s longer than the limit to fail, in place of 10. One that hangs only outside whole parts takes two more trials.
 
 **Left.** It is a sample: if all four that the trial asks are slow, though most others are not, the job fails at its commit. An expected failure shows it.
+
+An independent check found one more case. A fault during compression names no part, so the slow worker is asked for part 0, manages it, and counts as unexplained. Two such workers still fail the job. Another expected failure shows it. The report would have to name the rows and columns that ran out of time.

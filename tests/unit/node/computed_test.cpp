@@ -248,6 +248,22 @@ TEST_F(Computed, AModelFailsIfItHangsOnlyOutsideWholeParts) {
   });
 }
 
+TEST_F(Computed, IsExpectedToFailToLeaveOutWorkersThatAreSlowOnlyWhileTheyCompress) {
+  for (const char* name : {"b2", "c2", "d2"}) {
+    launchers[name].meddle = [](Indices rows, std::span<double>) {
+      if (std::ssize(rows) != computed_rows_per_part(kOrder))
+        throw ModelFailure(pb::ModelFault::PROGRAM, fmt::format("the model {}", sandbox::kOutOfTime));
+    };
+  }
+  cluster.run([&] {
+    pb::JobOptions low_rank;
+    low_rank.set_method(pb::LOW_RANK);
+    EXPECT_EQ(submit("job", low_rank)->state(), pb::QUEUED);
+    const pb::Job job = ending();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.reason(), ""), sandbox::kOutOfTime);
+  });
+}
+
 class OneWorkerOfEight : public Computed, public testing::WithParamInterface<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Computed, OneWorkerOfEight,
                          testing::Values("a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"));
