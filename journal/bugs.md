@@ -593,3 +593,5 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2806 [Remove trusted a drain's mark when the old copies counted again](2806-remove-trusted-a-mark-when-old-copies-counted-again.md)
 - 2807 [A repeat without --stay confirmed pieces that had one copy](2807-a-repeat-confirmed-pieces-with-one-copy.md)
 - 2757 [Changed factors went to the real library](2757-changed-factors-went-to-the-real-library.md)
+- 2758 [A worker forgot its clock's correction, and two times were confirmed](2758-a-worker-forgot-its-clocks-correction-and-two-times-were-confirmed.md)
+- 2759 [The verdict read before an array](2759-the-verdict-read-before-an-array.md)

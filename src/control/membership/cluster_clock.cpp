@@ -71,7 +71,12 @@ void ClusterClock::confirm() {
 
 bool ClusterClock::is_settled() const { return is_confirmed_ && runtime_.clock_correction() == Seconds(0); }
 
-void ClusterClock::consult(const std::vector<Member>& workers) {
+bool ClusterClock::in_doubt() const {
+  return in_doubt_ || (is_confirmed_ &&
+                       std::abs(runtime_.clock_correction().count() - stamped_correction_s_) > kToleranceS);
+}
+
+void ClusterClock::consult(const std::vector<Member>& workers, bool is_coordinator) {
   const Index all = std::ssize(workers);
   std::vector<Address> live;
   for (const Member& worker : workers) {
@@ -93,6 +98,8 @@ void ClusterClock::consult(const std::vector<Member>& workers) {
   const Index half = ceil_div(all, Index(2));
   const double least_s = leads_s[half - 1], most_s = leads_s.end()[-half];
   if (least_s > most_s + kToleranceS) return guess_by(leads_s);  // the absent workers decide
+  // Any time in between would do, so only one process may choose.
+  if (!is_coordinator && most_s > least_s + kToleranceS) return guess_by(leads_s);
   keep_steady();
   const double time_s = runtime_.cluster_time_s(), lead_s = lead_of(time_s);
   const double step_s = std::min(std::max(lead_s, least_s), most_s) - lead_s;
@@ -128,7 +135,7 @@ std::string ClusterClock::stamp() {
   keep_steady();
   pb::Heartbeat beat;
   beat.set_cluster_time_s(runtime_.cluster_time_s());
-  beat.set_clock_correction_s(runtime_.clock_correction().count());
+  beat.set_clock_correction_s(stamped_correction_s_ = runtime_.clock_correction().count());
   if (!is_confirmed_) beat.set_is_unconfirmed(true), beat.set_last_confirmed_s(last_confirmed_s_);
   return beat.SerializeAsString();
 }

@@ -28,7 +28,7 @@ class ClusterClock {
   // Whether this process and the coordinator have only guesses, which are far apart.
   bool is_disputed() const { return is_disputed_ && !is_confirmed_; }
   // For the coordinator, or in a dispute: asks the live workers for their clocks. Waits in a fiber.
-  void consult(const std::vector<Member>& workers);
+  void consult(const std::vector<Member>& workers, bool is_coordinator);
 
   // The value of this worker's next heartbeat.
   std::string stamp();
@@ -37,7 +37,7 @@ class ClusterClock {
   // The coordinator's heartbeat, as read by a transaction that began at `asked_at`. A hint may be stale.
   void follow(const Entry& coordinators_beat, Instant asked_at, bool hint);
   // Hints disagree with this clock, or its correction is new: the next look should be a heartbeat.
-  bool in_doubt() const { return in_doubt_; }
+  bool in_doubt() const;
 
  private:
   struct Look {
@@ -59,6 +59,7 @@ class ClusterClock {
   Rpc& rpc_;
   double lead_s_;           // of this machine's clock
   double inherited_s_ = 0;  // the previous process's correction
+  double stamped_correction_s_ = 0;
   bool is_confirmed_ = false, has_guessed_by_others_ = false, is_disputed_ = false;
   double last_confirmed_s_ = 0;  // by any process, as far as this one knows
   std::optional<Look> last_look_;

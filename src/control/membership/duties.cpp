@@ -102,7 +102,7 @@ void Membership::State::compare_clocks() {
     changed.wait([&] { return joined && (role_.mine() ? !clock_.is_settled() : clock_.is_disputed()); });
     const Index asked = live();
     const bool is_roster_known = history.current() != 0 && !history.awaits_founding();
-    if (is_roster_known) clock_.consult(registry.workers());
+    if (is_roster_known) clock_.consult(registry.workers(), role_.mine());
     changed.wait_for(is_roster_known ? kCompareClocksEvery : timing.beat / 4,
                      [&] { return live() != asked; });
   }

@@ -146,7 +146,7 @@ double chance_of_at_least(Index count, std::span<const double> chances) {
       exactly[k] = exactly[k] * (1 - chance) + (k ? exactly[k - 1] * chance : 0);
   }
   double sum = 0;
-  for (const double each : std::span(exactly).subspan(count)) sum += each;
+  for (const double each : std::span(exactly).subspan(std::max<Index>(0, count))) sum += each;
   return sum;
 }
 

@@ -115,6 +115,49 @@ TEST_F(ClusterTime, DoesNotKeepTheCorrectionOfAClockThatWasMended) {
   });
 }
 
+class ClocksThatAllDiffer : public ClusterTime {
+ protected:
+  // The coordinator's is far from the middle.
+  void start_them() {
+    cut_power_and_restart("a1", 50 * kHourS);
+    for (double hours = 0; const std::string& name : cluster.names) {
+      if (name != "a1") cluster.world.node(name).skew_clock(Seconds((hours += 5) * kHourS));
+    }
+    restart_all_but("a1");
+  }
+};
+
+TEST_F(ClocksThatAllDiffer, ConfirmOnlyOneTime) {
+  cluster.run([&] {
+    start_them();
+    const auto are_confirmed_apart = [&] {
+      std::set<double> times_s;
+      for (const std::string& name : cluster.names) {
+        if (const double time_s = time_of(name); std::abs(confirmed_time_of(name) - time_s) < 3)
+          times_s.insert(time_s);
+      }
+      return !times_s.empty() && *times_s.rbegin() - *times_s.begin() > kHourS;
+    };
+    EXPECT_FALSE(eventually(are_confirmed_apart, Seconds(20)));
+    for (const std::string& name : cluster.names) EXPECT_NEAR(confirmed_time_of(name), time_of("a1"), 5);
+  });
+}
+
+TEST_F(ClocksThatAllDiffer, KeepTheirCorrectionsThroughAPowerCut) {
+  cluster.run([&] {
+    start_them();
+    sleep_for(Seconds(20));
+    const double cut_s = time_of("a1");
+    for (const std::string& name : cluster.names) cluster.world.node(name).crash();
+    restart_all_but("a1");
+    sleep_for(Seconds(1));
+    for (const std::string& name : cluster.names) {
+      if (name == "a1") continue;
+      EXPECT_NEAR(time_of(name), cut_s, 10) << name;
+    }
+  });
+}
+
 TEST_F(ClusterTime, EndsNothingInTheMomentOfAJump) {
   cluster.run([&] {
     sleep_for(Seconds(5));
