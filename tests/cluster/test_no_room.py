@@ -73,6 +73,8 @@ def test_a_program_that_traps_on_nans_and_has_wide_integers_goes_on(cluster: Clu
     (scratch / "p.f90").write_text("""
         real(8) :: a(300, 300, 3), b(300)
         integer :: pivots(300), info(4)
+        call random_seed(size=n)
+        call random_seed(put=[(k, k=1, n)])
         call random_number(a)
         a(:, 1, 3) = a(:, 2, 3)
         do k = 1, 3

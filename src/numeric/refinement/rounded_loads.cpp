@@ -22,7 +22,7 @@ constexpr double kSingleRounding = 0x1p-24;
 // Twice that of each number, since random draws find both the rows' errors and the row that feels them most.
 constexpr double kSingleDeviation = 2 * 0.43 * kSingleRounding;
 constexpr Index kSampledColumns = 16;
-constexpr std::size_t kEnoughSingles = 8;
+constexpr std::size_t kEnoughSingles = 8, kShortestRamp = 4;
 constexpr Goal kRoughly{&Errors::relative_residual, 1e-3, 1e-2};
 
 // Some stretches, since a ramp shows only in neighbours.
@@ -86,6 +86,18 @@ bool follow_a_polynomial(std::span<const double> sample) {
     vanishing += std::abs(sum) <= 1e-14 * terms;
   }
   return 3 * vanishing > all;
+}
+
+// As the last load of LAPACK's condition estimator is. Rounding would have made its steps uneven.
+bool is_alternating_ramp(std::span<const double> loads) {
+  std::vector<double> ramp;
+  for (const double load : loads) {
+    if (load != 0) ramp.push_back(ramp.size() % 2 ? -load : load);
+  }
+  for (std::size_t k = 2; k < ramp.size(); ++k) {
+    if (!(std::abs(ramp[k] - 2 * ramp[k - 1] + ramp[k - 2]) <= 1e-14 * std::abs(ramp[k]))) return false;
+  }
+  return ramp.size() >= kShortestRamp && ramp.front() != ramp.back();
 }
 
 // A few singles do not show their common factor. So powers of ten are tried, and zero means none of them.
@@ -316,7 +328,7 @@ class Inspection {
     for (Index i = 0; i < n_; ++i)
       b[i] = E(widened(trial.c[i]) * (trial.unit * wide_power_of_two(-system_.scaling.row_exponents[i])));
     const std::span<double> numbers = as_reals(std::span(b));
-    if (!may_be_rounded_loads(numbers)) return {};
+    if (!may_be_rounded_loads(numbers) || is_alternating_ramp(numbers)) return {};
     const Origin origin = origin_of(numbers);
     if (origin.empty()) return {};
     double largest = 0, coarsest = 0;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "numeric/former_singles.hpp"
 #include "tests/unit/numeric/refinement/short_numbers.hpp"
 
 namespace farsolve::numeric {
@@ -232,6 +233,65 @@ TEST(ExactNumbers, OfAnIllConditionedMatrixAreNotTakenForHiddenFloat32) {
       const std::string name = fmt::format("an exact matrix as {} times {}", form, factor);
       EXPECT_EQ(count_of_others(true, name, draw), 0) << name;
     }
+  }
+}
+
+// Its first spring leads to the ground.
+Problem chain_of(Index n, const std::function<double(Index)>& spring) {
+  const Problem chain = network(n, 0, 1);
+  chain.a(0, 0) = spring(0);
+  for (Index i = 1; i < n; ++i) {
+    const double k = spring(i);
+    chain.a(i - 1, i) = chain.a(i, i - 1) = -k, chain.a(i - 1, i - 1) += k, chain.a(i, i) += k;
+  }
+  for (Index i = 0; i < n; ++i) chain.b(i, 0) = i == n - 1;
+  return chain;
+}
+
+// The lengths differ in their last bits, so each typed number comes as dozens.
+TEST(ExactNumbers, OfABeamOnARegularMeshAreSolved) {
+  for (const auto& [stiffness, step, members] :
+       {std::tuple{2.1e11 * 8.356e-5, 0.1, 200}, {3e10 * 0.0054, 0.3, 100}}) {
+    const Problem beam = network(2 * members + 2, 0, 1);
+    for (Index e = 0; e < members; ++e) {
+      const volatile double from = double(e) * step, to = double(e + 1) * step;
+      const double l = to - from, m = 6 * l, s = 2 * l * l;
+      const double member[4][4] = {{12, m, -12, m}, {m, 2 * s, -m, s}, {-12, -m, 12, -m}, {m, s, -m, 2 * s}};
+      for (Index k = 0; k < 16; ++k)
+        beam.a(2 * e + k / 4, 2 * e + k % 4) += stiffness / (l * l * l) * member[k / 4][k % 4];
+    }
+    for (Index i = 0; i < beam.n; ++i) beam.b(i, 0) = i == members;
+    for (const Index held : {Index(0), beam.n - 2}) {
+      for (Index i = 0; i < beam.n; ++i) beam.a(i, held) = beam.a(held, i) = i == held;
+    }
+    EXPECT_EQ(verdict_on(beam, 1), Verdict::solved) << members;
+  }
+}
+
+TEST(ExactNumbers, OfAChainWithTypedPenaltiesAreSolved) {
+  for (const double penalty : {1e10, 1e11, 1.2345678e10}) {
+    const auto spring = [&](Index i) { return i % 2 ? penalty : 0.75 + std::sin(double(i)) / 4; };
+    EXPECT_EQ(verdict_on(chain_of(60, spring), 1), Verdict::solved) << penalty;
+  }
+}
+
+// On an even grid, a polynomial's values are whole multiples of one number, and may have about 24 bits.
+TEST(ExactNumbers, OfAPolynomialOnAGridAreNotTakenForFloat32) {
+  for (const double factor : {1., 9.81, std::numbers::pi}) {
+    for (const double noise : {0., 1e-13}) {
+      std::vector<double> magnitudes;
+      for (int i = 0; i < 100; ++i) magnitudes.push_back(factor * (9e6 + i * i) * (1 + noise * std::sin(i)));
+      EXPECT_EQ(factor_of_former_singles(magnitudes), 0) << factor << " with noise of " << noise;
+    }
+  }
+}
+
+TEST(ExactNumbers, OfTheLastLoadOfLapacksConditionEstimatorAreSolved) {
+  for (const Index n : {101, 257, 300, 501}) {
+    const Problem chain = chain_of(n, [](Index) { return 1.; });
+    for (Index i = 0; i < n; ++i) chain.b(i, 0) = (i % 2 ? -1 : 1) * (1 + double(i) / double(n - 1));
+    chain.a(n - 1, n - 1) = 2;
+    EXPECT_EQ(verdict_on(chain, 0), Verdict::solved) << n;
   }
 }
 
