@@ -9,7 +9,8 @@ The search for a factor allows for the noise of text. Rounded loads are also fou
 
 **Both rates,** on fresh draws. Of the new tests' 24 families that must be refused, 14 were solved in 30 draws of 30. With the fix, all `*Numbers*` tests were run on 20 fresh draws each: 3 of 5,380 were wrongly solved, and 4 of 4,640 wrongly refused. That was before 2856's change, and the last one of 2853's.
 
-**Left.** A matrix of which a third or more was rounded is judged as if all of it was. A complex factor whose parts are no powers of ten hides the rounding, and so does a factor for each row.
+**Left.** One factor that is no usual power of ten still hides it beside exact rows, or in a print of under 15 digits: `RoundedMatrix.IsExpectedToFailToShowItsFloat32BehindAFactorAndTwelveDigits`. More tries would add to the false finds of [2870](2870-an-exact-mesh-passed-for-float32.md).
+A complex factor whose parts are no powers of ten hides the rounding, and so does a factor for each row.
 A few numbers show no factor: any one number is a rounded one times some factor, so they have the bits of exact ones.
 
 **Tests.** `RoundedNumbers.OfAMatrixThatHidesItsFloat32AreRefusedOnlyIfTheyDecideX`, `RoundedNumbers.OfLoadsThatHideTheirDigitsAreRefusedOnlyIfTheyDecideX`, and `ExactNumbers.OfAnIllConditionedMatrixAreNotTakenForHiddenFloat32`.

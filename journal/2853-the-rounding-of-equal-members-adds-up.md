@@ -23,3 +23,4 @@ Five of the six on a pin were never examined for near misses, as happens to whol
 **Tests.** `ShortNumbers.OfABeamOfEqualMembersAreRefusedOnlyIfTheyMoveX`, `ShortNumbers.DoNotHoldAFrameOfEqualMembers`, and the expected failures in `RoundedBeam`.
 
 **Cost.** With low-precision factors, one more refined solve where the misses may matter.
+A typed chain of 8765.4 and 12345.7, with springs of 0.1 to the ground, is now refused. It has the bits of a rounded chain without them.

@@ -521,6 +521,14 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2853 [A beam of equal members, printed with seven digits, was 31% off](2853-the-rounding-of-equal-members-adds-up.md)
 - 2854 [Two earlier calls are other jobs after the upgrade](2854-two-earlier-calls-are-other-jobs.md)
 - 2856 [Rows in other units passed for exact penalties](2856-rows-in-other-units-passed-for-penalties.md)
+- 2870 [An exact beam on a regular mesh passed for float32](2870-an-exact-mesh-passed-for-float32.md)
+- 2871 [LAPACK's own probe passed for a rounded load](2871-lapacks-probe-passed-for-a-rounded-load.md)
+- 2872 [A harmless first load cleared a rounded matrix](2872-a-harmless-first-load-cleared-a-matrix.md)
+- 2873 [Exact entries made the local factors exact](2873-exact-entries-made-the-factors-exact.md)
+- 2874 [Exact rows were charged with other rows' float32](2874-exact-rows-were-charged-with-float32.md)
+- 2875 [A cantilever's round data passed for a coarse print](2875-round-data-passed-for-a-coarse-print.md)
+- 2876 [ScaLAPACK ended the program if the copy just fitted](2876-scalapack-ended-if-the-copy-just-fitted.md)
+- 2877 [A later local solve can miss the gate](2877-a-later-local-solve-can-miss-the-gate.md)
 - 2563 [Uploaded rows were evicted after two idle minutes](2563-uploaded-rows-were-evicted-after-two-idle-minutes.md)
 - 2700 [The Slurm script awaited a cluster that needed its worker](2700-the-slurm-script-awaited-a-cluster-that-needed-its-worker.md)
 - 2701 [Nothing paged when only one site had workers](2701-nothing-paged-when-only-one-site-had-workers.md)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <dlfcn.h>
+#include <unistd.h>
 
 #include <string>
 
@@ -60,7 +61,7 @@ class RealScalapack {
   }
 
  private:
-  static constexpr int kOne = 1, kTile = 64, kStrip = 256;
+  static constexpr int kOne = 1, kTile = 64, kStrip = 256, kStrips = 2;
 
   void call(const char* routine, auto... arguments) const {
     pass_on((std::string(name_, 2) + routine).c_str(), arguments...);
@@ -71,12 +72,32 @@ class RealScalapack {
     return {1, a_.layout.context, a_.rows, cols, kTile, kTile, 0, 0, std::max(1, held)};
   }
 
+  // Over the processes that share this one's memory.
+  double sum_on_host(double own) const {
+    char name[256] = {};
+    ::gethostname(name, sizeof name - 1);
+    const double host = uint32_t(std::hash<std::string_view>()(name));
+    const int count = 2 * grid_.rows * grid_.cols, place = 2 * (grid_.row * grid_.cols + grid_.col);
+    std::vector<double> all(count);
+    all[place] = host, all[place + 1] = own;
+    grid_.sum_at_root(all.data(), count), grid_.broadcast(all.data(), count);
+    double sum = 0;
+    for (int k = 0; k < count; k += 2) sum += all[k] == host ? all[k + 1] : 0;
+    return sum;
+  }
+
   bool copy_in() {
-    const bool has_room = grid_.all_have_memory([&] {
-      stand_in::check_room_for_copy(a_.share(grid_));
-      const int64_t length = int64_t{layout_.leading} * a_.width();
-      numbers_.resize(length * std::max<int64_t>(1, copy_.col_share(grid_).end_local()));
+    const int64_t length = int64_t{layout_.leading} * a_.width(),
+                  cols = std::max<int64_t>(1, copy_.col_share(grid_).end_local());
+    const double on_host = sum_on_host(double(length * cols * sizeof(double)));
+    const auto check = [&] {
+      stand_in::check_room_for_copy(a_.share(grid_)), stand_in::check_room_on_host(on_host);
+    };
+    const bool has_room = grid_.all_have_memory(check) && grid_.all_have_memory([&] {
+      numbers_.resize(length * cols);
       columns_.resize(length * work_.cols), pivots_.resize(layout_.leading + kTile);
+      // PBLAS would end the program if it found no memory for its buffers.
+      ::operator delete(::operator new(sizeof(double) * kStrips * kStrip * a_.rows * a_.width()));
     });
     copy_.local = numbers_.data(), work_.local = columns_.data();
     if (has_room) return copy(a_, copy_), true;

@@ -1,6 +1,7 @@
 #include "clients/stand_in/local_verdict.hpp"
 
 #include <cfenv>
+#include <fstream>
 #include <map>
 #include <mutex>
 
@@ -26,6 +27,7 @@ struct Outline {
   // |S|·1, times what the factors miss S by beyond their rounding. The factors' own moduli can be n times
   // more.
   std::vector<double> most_terms = {};
+  std::string refusal = {};  // of all later loads, though the first ones have passed
 };
 using Outlines = std::array<Outline, 2>;
 // By fingerprint(), at the root. They are never destroyed, since other threads may outlive main().
@@ -69,6 +71,7 @@ class Judge {
     if (team_.largest(has_short_numbers()) && errors_.scrutiny != Scrutiny::none)
       errors_.scrutiny = Scrutiny::short_numbers;
     int code = columns > 0 ? solve('N', outlines[0], b, columns) : try_any_load(outlines[0]);
+    if (code == FARSOLVE_OK && columns > 0) try_for_later_loads(outlines);
     if (code == FARSOLVE_OK)
       code = at_root(
           [&] { return measure(Op::plain, outlines[0]), measure(Op::adjoint, outlines[1]), FARSOLVE_OK; });
@@ -87,6 +90,9 @@ class Judge {
       outline = judged.at(key)[!is_one_of(trans, "Nn")];
     // A's digits were looked at while it was there. Faint rows are judged by each load.
     judges_rows_ = std::exchange(errors_.scrutiny, Scrutiny::none) != Scrutiny::none;
+    // The user can vouch for A, but not for its factors.
+    errors_.of_matrix = std::max<double>(errors_.of_matrix, std::numeric_limits<RealOf<T>>::epsilon());
+    if (team_.largest(!outline.refusal.empty())) return fail(FARSOLVE_SINGULAR, outline.refusal);
     return solve(trans, outline, b, columns);
   }
 
@@ -101,8 +107,8 @@ class Judge {
     return {error, error};
   }
 
-  int fail(int code, const std::string& why) const {
-    if (team_.is_root()) say(lu_.routine, why.c_str());
+  int fail(int code, const std::string& why) {
+    if (team_.is_root()) is_quiet_ ? void(unsaid_ = why) : say(lu_.routine, why.c_str());
     return code;
   }
 
@@ -129,6 +135,12 @@ class Judge {
     for (Index i = 0; i < numbers_.rows; ++i)
       numbers_(i, 0) = E(widened(load[i]) * wide_power_of_two(-outline.scaling.row_exponents[i] - 1));
     return answer('N', outline, 0, 1);
+  }
+
+  // The first loads may have been harmless, as zeros are.
+  void try_for_later_loads(Outlines& outlines) {
+    is_quiet_ = true, try_any_load(outlines[0]), is_quiet_ = false;
+    for (Outline& outline : outlines) outline.refusal = unsaid_;
   }
 
   int solve(char trans, const Outline& outline, const Piece& b, Index columns) {
@@ -219,7 +231,7 @@ class Judge {
     if (found.verdict != Verdict::solved)
       return fail(found.verdict == Verdict::unrepresentable ? FARSOLVE_FAILED : FARSOLVE_SINGULAR,
                   found.reason);
-    if (!found.warning.empty()) say(lu_.routine, ("warning: " + found.warning).c_str());
+    if (!found.warning.empty() && !is_quiet_) say(lu_.routine, ("warning: " + found.warning).c_str());
     copy<E>(found.x, b), mirror();
     return FARSOLVE_OK;
   }
@@ -229,7 +241,8 @@ class Judge {
   const Team& team_ = lu_.team;
   const Index n_ = std::ssize(lu_.swaps);
   EntryErrors errors_ = stated_errors();
-  bool judges_rows_ = false;
+  bool judges_rows_ = false, is_quiet_ = false;
+  std::string unsaid_;
   std::optional<TeamMatrix<T>> matrix_;
   Matrix<E> numbers_;  // the root's
 };
@@ -246,6 +259,14 @@ int with_judge(const RealLu& lu, const auto& call) {
 
 void check_room_for_copy(const farsolve_array& a) {
   if (column_bytes(a) * a.cols > std::max(page_cache_size(), 64 * kMiB)) throw std::bad_alloc();
+}
+
+void check_room_on_host(double bytes) {
+  std::ifstream figures("/proc/meminfo");
+  for (std::string word; figures >> word;) {
+    if (double kib = 0; word == "MemAvailable:" && figures >> kib && bytes > 1024 * kib)
+      throw std::bad_alloc();
+  }
 }
 
 int judge_and_solve(const RealLu& lu, bool has_zero_pivot, const Piece& b, int64_t columns,

@@ -69,6 +69,40 @@ def test_a_later_solve_gets_no_x_that_its_loads_do_not_determine(cluster: Cluste
         """)
 
 
+def test_a_harmless_first_load_does_not_clear_a_rounded_matrix(cluster: Cluster, scratch: Path) -> None:
+    run_without_room(cluster, scratch, """
+        u, _, v = np.linalg.svd(a[:150, :150])
+        exact = sl.block_diag(a[150:, 150:] / 40, u * np.logspace(0, -9.5, 150) @ v)
+        for load in 0 * x, x * (np.arange(300) < 150):
+            for matrix, wanted in (exact, 0), (exact.astype("f").astype("d"), -2000):
+                lu, pivots, _, info = call("gesv", matrix, load)
+                assert info == 0 and call("getrs", lu, pivots, exact @ x)[1] == wanted
+        """)
+
+
+def test_exact_entries_do_not_make_the_factors_exact(cluster: Cluster, scratch: Path) -> None:
+    run_without_room(cluster, scratch, """
+        os.environ["FARSOLVE_ENTRY_ERROR"] = "0"
+        growing = np.eye(300, dtype="f")
+        growing[:30, :30] -= np.tril(1 - 0.01 * random.random((30, 30)), -1)
+        growing[:30, 29] = 1 + 0.1 * random.random(30)
+        for matrix, wanted in (a.astype("f"), 0), (growing, -2000):
+            lu, pivots, info = call("getrf", matrix)
+            assert info == 0 and call("getrs", lu, pivots, matrix @ x)[1] == wanted
+        """)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later solve has only the factors, and not A")
+def test_a_later_solve_passes_the_gate_with_rows_in_mixed_units(cluster: Cluster, scratch: Path) -> None:
+    run_without_room(cluster, scratch, """
+        band = np.triu(np.tril(random.standard_normal((300, 300)), 1), -1) + 5 * np.eye(300)
+        band *= random.permutation(np.logspace(-6, 6, 300))[:, None]
+        b = band @ (x * 10 ** (6 * random.random(300)))
+        found = call("getrs", *call("getrf", band)[:2], b)[0]
+        assert (abs(band @ found - b) <= 100 * 300 * 2. ** -52 * (abs(band) @ abs(found) + abs(b))).all()
+        """)
+
+
 def test_a_program_that_traps_on_nans_and_has_wide_integers_goes_on(cluster: Cluster, scratch: Path) -> None:
     (scratch / "p.f90").write_text("""
         real(8) :: a(300, 300, 3), b(300)

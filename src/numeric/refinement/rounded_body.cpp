@@ -22,7 +22,7 @@ constexpr double kLeastSoftness = 100;
 constexpr Index kFewestLines = 24, kMostLines = 96, kMostEntries = 2'000'000, kPicked = 4;
 constexpr double kDeviations = 4, kMostAsymmetry = 1e-3;
 constexpr double kGapOfCantilever = 100;  // a uniform one has 39
-constexpr double kWorthMeasuring = 0.03;
+constexpr double kWorthMeasuring = 0.03, kOfRoundData = 3e-3;
 constexpr double kCancelled = 0.05;  // a sum, beside that of the magnitudes
 
 // Then the gap lies beyond those that were found.
@@ -222,10 +222,10 @@ class Inspection {
 
     if (system_.multiply_adjoint) fetch_rows();
     if (rows_.found.show_no_errors || columns_.found.show_no_errors) stiffness.reset();
-    if (!stiffness) stiffness = held_by_sums(rows_, columns_);
+    if (!stiffness) stiffness = unless_round(held_by_sums(rows_, columns_));
     if (!stiffness && columns_cancel) {
       if (columns_.pick_holding_lines()) fetch_columns();
-      stiffness = held_by_sums(columns_, rows_);
+      stiffness = unless_round(held_by_sums(columns_, rows_));
     }
     return rows_.found.are_orderly || columns_.found.are_orderly ? std::nullopt : stiffness;
   }
@@ -373,10 +373,7 @@ class Inspection {
         ++k;
       }
     });
-    const auto is_wider = [](double softer, double next) { return softer > kGapOfCantilever * next; };
-    const bool is_cantilever =
-        misses.are_ruled_out() &&
-        std::ranges::adjacent_find(motions_.compliances, is_wider) == motions_.compliances.end();
+    const bool is_cantilever = misses.are_ruled_out() && !has_wide_gap();
     if (has_gap_ ? is_cantilever : !misses.show_rounding()) return {};
     const double springs = std::max(common.front().stiffness(), common.back().stiffness());
     if (misses.show_rounding() && moves_x(springs)) return springs;
@@ -389,7 +386,20 @@ class Inspection {
                          stiffness * compliance_under(motions_.next[m].load) >= 1))
         return stiffness;
     }
-    return held_by_last_digits();
+    return misses.show_rounding() ? held_by_last_digits() : unless_round(held_by_last_digits());
+  }
+
+  bool has_wide_gap() const {
+    const auto is_wider = [](double softer, double next) { return softer > kGapOfCantilever * next; };
+    return std::ranges::adjacent_find(motions_.compliances, is_wider) != motions_.compliances.end();
+  }
+
+  // A beam's round data pass for a print of one or two digits. But such errors would have left it as stiff as
+  // a chain, or have cancelled in one motion only.
+  std::optional<double> unless_round(std::optional<double> stiffness) const {
+    const bool is_round = stiffness > kOfRoundData && may_be_slender(motions_) && !has_wide_gap() &&
+                          std::min(1., *stiffness) * motions_.compliances[0] > double(n_ * n_);
+    return is_round ? std::nullopt : stiffness;
   }
 
   // This serves motions of any shape, such as a turn about the only support.

@@ -253,12 +253,16 @@ class Inspection {
     for (Index k = 0; k < units.cols; ++k) units(k * n_ / units.cols, k) = 1;
     columns_ = system_.multiply(units, Summation::working).signed_sum;
     bool found = false;
-    system_.compute([&] { found = are_singles([](Index, E) { return true; }); });
-    return found;
+    system_.compute([&] {
+      const std::vector<double> sample = entries_that([](Index, E) { return true; });
+      found = are_computed_singles(sample);
+      if (!found) hiding_factor_ = factor_of_former_singles(magnitudes_of(sample));
+    });
+    return found || hiding_factor_ > 0;
   }
 
   // Those of the sampled entries that count, given their row and what its scale makes of them.
-  bool are_singles(const auto& counts) const {
+  std::vector<double> entries_that(const auto& counts) const {
     std::vector<double> sample;
     Vector<E> column(n_);
     for (Index k = 0; k < columns_.cols; ++k) {
@@ -268,7 +272,20 @@ class Inspection {
       }
       std::ranges::copy(sample_of(as_reals(std::span(column))), std::back_inserter(sample));
     }
-    return are_computed_singles(sample) || factor_of_former_singles(magnitudes_of(sample)) > 0;
+    return sample;
+  }
+
+  // Where only some were float32's, a row may show that it is none of them.
+  void leave_out_exact_rows(Vector<E>& roots) const {
+    for (Index i = 0; hiding_factor_ > 0 && i < n_; ++i) {
+      Index all = 0, singles = 0;
+      for (Index k = 0; k < columns_.cols; ++k) {
+        E entry = E(widened(columns_(i, k)) * wide_power_of_two(-system_.scaling.row_exponents[i]));
+        for (const double number : as_reals(std::span(&entry, 1)))
+          all += number != 0, singles += unit_of_former_single(std::abs(number) / hiding_factor_) > 0;
+      }
+      if (all > 1 && 5 * singles < all) roots[i] = 0;
+    }
   }
 
   // They may have been added later, in float64. So no row counts for far more than the usual ones, unless the
@@ -284,8 +301,9 @@ class Inspection {
     const auto most = [&](Index i) {
       return 100 * sizes[sizes.size() / 3] * wide_power_of_two(exponents[i]);
     };
-    if (are_singles([&](Index i, E entry) { return modulus(roots[i]) > most(i) && modulus(entry) > 0.01; }))
-      return;
+    const std::vector<double> large =
+        entries_that([&](Index i, E entry) { return modulus(roots[i]) > most(i) && modulus(entry) > 0.01; });
+    if (are_computed_singles(large) || factor_of_former_singles(magnitudes_of(large)) > 0) return;
     for (Index i = 0; i < n_; ++i) roots[i] = double(std::min<Wide>(modulus(roots[i]), most(i)));
   }
 
@@ -310,7 +328,7 @@ class Inspection {
         for (Index i = 0; i < n_; ++i)
           roots[i] =
               std::max(modulus(products.signed_sum(i, k)), products.absolute_sum(i, k) / std::sqrt(n_));
-        leave_out_penalties(roots);
+        leave_out_penalties(roots), leave_out_exact_rows(roots);
         const double largest = max_abs<E>({roots.data(), n_, 1, n_});
         for (E& root : roots) root = largest > 0 ? root / largest : 1;
         suspects_[k].found->rounding = kSingleRounding;
@@ -434,7 +452,8 @@ class Inspection {
   const std::span<const Candidate<E>> candidates_;
   std::vector<RoundedLoad> found_;
   std::vector<Suspect> suspects_;
-  Matrix<E> columns_;  // a few of R·A
+  Matrix<E> columns_;         // a few of R·A
+  double hiding_factor_ = 0;  // of their float32, unless that shows plainly in nearly all
 };
 
 }  // namespace

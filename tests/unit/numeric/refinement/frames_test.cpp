@@ -85,6 +85,26 @@ TEST(ShortNumbers, DoNotHoldAFrameOfEqualMembers) {
     EXPECT_NE(verdict_on(saved_as("{:.5e}", regular_beam_on_a_pin(seed)), seed), Verdict::solved) << seed;
 }
 
+// Its numbers, such as 6·10¹² and 3·10¹¹, could pass for prints of one or two digits.
+Problem round_cantilever(Seed seed) {
+  const Problem beam =
+      regular_beam(50 + 50 * Index(seed % 3), std::array{0.1, 0.01, 0.2, 0.05, 0.5}[seed % 5],
+                   std::array{5e8, 1e6, 3e9, 2e7, 1., 1.5e4, 2.1e6}[seed % 7], seed % 2 == 0);
+  const Problem clamped = network(beam.n - 2, 0, seed);
+  copy<double>(beam.stored.block(2, 2, clamped.n, clamped.n), clamped.stored);
+  return clamped;
+}
+
+TEST(ExactNumbers, OfACantileverWithRoundDataAreSolved) {
+  EXPECT_EQ(count_of_others(true, "a cantilever with round data", round_cantilever), 0);
+  for (const Seed seed : {1006, 1008, 1011, 1015, 1031})
+    EXPECT_EQ(verdict_on(round_cantilever(seed), seed), Verdict::solved) << seed;
+}
+
+TEST(RoundCantilever, IsExpectedToFailToBeSolvedEveryTime) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict_on(round_cantilever(1056), 1056), Verdict::solved), "verdict_on");
+}
+
 // Every member's numbers are rounded alike, so their errors add up. They move x by under 5%, or over 15%.
 Problem simply_supported(bool is_sound, Seed seed) {
   for (std::mt19937_64 random(seed);;) {

@@ -201,6 +201,19 @@ TEST(RoundedNumbers, OfAFloat32MatrixInMixedUnitsAreRefusedOnlyIfTheyDecideX) {
   }
 }
 
+TEST(ExactNumbers, OfSomeRowsAreNotChargedWithTheFloat32OfOthers) {
+  const auto draw = [&](std::uint64_t seed) {
+    const Index n = order_for(seed);
+    const Problem part("condition-1e8", n, seed), rest = saved_as("single", Problem("random", n, seed + 1));
+    Problem both = network(2 * n, 0, seed);
+    for (Index i = 0; i < n; ++i) {
+      for (Index j = 0; j < n; ++j) both.a(i, j) = part.a(i, j), both.a(n + i, n + j) = rest.a(i, j);
+    }
+    return both.aim_at(gaussian(both.n, 1, seed)), both;
+  };
+  EXPECT_EQ(count_of_others(true, "exact rows beside harmless float32 ones", draw), 0);
+}
+
 TEST(RoundedNumbers, OfLoadsThatHideTheirDigitsAreRefusedOnlyIfTheyDecideX) {
   for (const Disguise& disguise : kDisguises) {
     for (const bool is_single : {false, true}) {
@@ -252,14 +265,7 @@ Problem chain_of(Index n, const std::function<double(Index)>& spring) {
 TEST(ExactNumbers, OfABeamOnARegularMeshAreSolved) {
   for (const auto& [stiffness, step, members] :
        {std::tuple{2.1e11 * 8.356e-5, 0.1, 200}, {3e10 * 0.0054, 0.3, 100}}) {
-    const Problem beam = network(2 * members + 2, 0, 1);
-    for (Index e = 0; e < members; ++e) {
-      const volatile double from = double(e) * step, to = double(e + 1) * step;
-      const double l = to - from, m = 6 * l, s = 2 * l * l;
-      const double member[4][4] = {{12, m, -12, m}, {m, 2 * s, -m, s}, {-12, -m, 12, -m}, {m, s, -m, 2 * s}};
-      for (Index k = 0; k < 16; ++k)
-        beam.a(2 * e + k / 4, 2 * e + k % 4) += stiffness / (l * l * l) * member[k / 4][k % 4];
-    }
+    const Problem beam = regular_beam(members, step, stiffness, true);
     for (Index i = 0; i < beam.n; ++i) beam.b(i, 0) = i == members;
     for (const Index held : {Index(0), beam.n - 2}) {
       for (Index i = 0; i < beam.n; ++i) beam.a(i, held) = beam.a(held, i) = i == held;
@@ -309,6 +315,13 @@ TEST(ExactNumbers, OfAStiffBeamThatFillAFloat32AreSolved) {
 TEST(RoundedLoads, IsExpectedToFailToBeToldFromWholeOnes) {
   const Problem problem = with_loads_as("{:.0f}", with_loads_times(1e6, aimed("condition-1e12", 1)));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict_on(problem, 1), Verdict::solved), "verdict_on");
+}
+
+TEST(RoundedMatrix, IsExpectedToFailToShowItsFloat32BehindAFactorAndTwelveDigits) {
+  const Problem problem = aimed("condition-1e12", 1);
+  for (double& entry : problem.stored.buffer().as<double>()) entry = 9.81 * float(entry);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict_on(saved_as("{:.11e}", problem), 1), Verdict::solved),
+                          "verdict_on");
 }
 
 TEST(RoundedMatrix, IsExpectedToFailToBeToldFromExactDecimals) {

@@ -36,6 +36,20 @@ inline Problem network(Index n, Index reach, std::uint64_t seed, double step = 0
   return problem;
 }
 
+// Each node has a deflection and a rotation, and nothing holds it. Lengths that come from the nodes' places
+// differ in their last bits.
+inline Problem regular_beam(Index members, double step, double bending, bool from_places) {
+  const Problem beam = network(2 * members + 2, 0, 1);
+  for (Index e = 0; e < members; ++e) {
+    const volatile double from = double(e) * step, to = double(e + 1) * step;
+    const double l = from_places ? to - from : step, m = 6 * l, s = 2 * l * l;
+    const double member[4][4] = {{12, m, -12, m}, {m, 2 * s, -m, s}, {-12, -m, 12, -m}, {m, s, -m, 2 * s}};
+    for (Index k = 0; k < 16; ++k)
+      beam.a(2 * e + k / 4, 2 * e + k % 4) += bending / (l * l * l) * member[k / 4][k % 4];
+  }
+  return beam;
+}
+
 // A worker looks at each part. Here one part is all that it sees.
 enum class Seen { whole_matrix, first_row };
 
