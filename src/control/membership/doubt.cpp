@@ -28,13 +28,21 @@ Names strike_imported_disks(UnreadDisks& unread, const Survey& survey, const Nam
 }
 
 // Of a roster in which workers have left, or may have: a worker that is removed knows only of its drain.
-std::optional<Index> most_absent_after_shrinking(Roster roster, const Names& heard) {
+std::optional<Index> most_absent_after_shrinking(Roster roster, const Names& heard, const Names& unheard) {
   bool has_shrunk = false;
   for (auto& [name, record] : roster) {
     if (record.draining() && heard.contains(name)) record.set_removed(true);
     has_shrunk |= record.removed();
   }
-  return has_shrunk ? std::optional(Electorate(roster).most_absent()) : std::nullopt;
+  if (!has_shrunk) return std::nullopt;
+  const Electorate shrunk(roster);
+  const Index missing = std::ssize(shrunk.all_but({})) - std::ssize(shrunk.all_but(unheard));
+  if (missing > shrunk.most_absent()) return shrunk.most_absent();
+  // Enough of its members are in. Those that have left still count as unheard, so they count as members too.
+  for (auto& [name, record] : roster) {
+    if (unheard.contains(name)) record.set_removed(false);
+  }
+  return Electorate(roster).most_absent();
 }
 
 // The survivors' roster may be from before the cluster grew or shrank. The imported disks know who came
@@ -48,7 +56,13 @@ pb::Doubt with_later_members(UnreadDisks& unread, const Survey& survey, const Fo
       const bool is_out = !plan.roster.contains(name) || plan.roster.at(name).given_up();
       if (is_out && unread[name].empty()) doubt.add_unheard(name), unread[name].push_back(doubt.since());
     }
-    if (const auto harmless = most_absent_after_shrinking(roster, plan.witnesses))
+  }
+  std::multiset<std::string> disks(doubt.unheard().begin(), doubt.unheard().end());
+  for (const std::string& name : imported) disks.extract(name);
+  for (const std::string& witness : imported) {
+    const Roster roster = roster_in(survey.answers.at(witness).standing().roster());
+    if (const auto harmless =
+            most_absent_after_shrinking(roster, plan.witnesses, {disks.begin(), disks.end()}))
       doubt.set_harmless(std::min(doubt.harmless(), *harmless));
   }
   return doubt;

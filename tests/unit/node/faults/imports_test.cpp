@@ -204,6 +204,22 @@ TEST_P(Imports, OfRetiredWorkersEndNoSuspension) {
   cluster.run([&] { EXPECT_FALSE(admits_a_revoked_token_once_the_retired_are_imported(true)); });
 }
 
+TEST_P(Imports, OfEveryMemberEndASuspensionWithoutTheRetired) {
+  cluster.run([&] {
+    for (const std::string user : {"admin", "bob", "dan"}) add_user(user, user + "'s").value();
+    sleep_for(kUntilAllIsQuiet), stop({"a1"}), via = "d1", remove({"a2", "b2", "c2"}, true);
+    change([](pb::Accounts& accounts) { control::remove_user(accounts, "dan"); }).value();
+    stop({"b1", "c1", "d1", "d2"}), cluster.etcd.roll_back(empty), start({"a1"}), via = "a1";
+    const control::Orders orders{.force = true, .token = sha256(token_of("admin's"))};
+    ask([&](Worker& worker) { return worker.records().recover(orders); }).value();
+    import({"b1", "c1"});
+    EXPECT_TRUE(refusal_of("bob", via));
+    import({"d1", "d2"});
+    EXPECT_FALSE(refusal_of("bob", via));
+    EXPECT_EQ(refusal_of("dan", via), Code::unauthenticated);
+  });
+}
+
 // A known issue: their disks are those of members, without whom the rest can have confirmed nothing.
 TEST_P(Imports, IsExpectedToFailToKeepASuspensionIfTheyWereRemovedWithoutADrain) {
   cluster.run([&] {
