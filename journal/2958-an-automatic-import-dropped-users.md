@@ -6,10 +6,8 @@
 
 **Cause.** It followed the rules for a history that an admin has overruled, which give nobody access.
 
-**Fix.** That import now adds the users and tokens that only the members know (`imported_users.hpp`). It adds none that is revoked, none of a removed user, none to a namesake, and none during a doubt.
+**Tried.** That import added the users and tokens that only the members know. It leaked, and was undone ([2971](2971-an-automatic-import-revived-access.md)). The users come back without access, as in [2959](2959-an-imported-job-could-have-no-owner.md).
 
-**Left.** Shares and deletions, which were not attempted. The cluster has served those jobs meanwhile, and an import ends none that it has. A user all of whose earlier tokens were replaced cannot be told from a namesake, and needs a new one.
+**Left.** Tokens. Also shares and deletions, which were not attempted: the cluster has served those jobs meanwhile, and an import ends none that it has.
 
-**Tests.** `Imports.ThatNobodyOrderedBringBack*`, and the expected failure `Imports.IsExpectedToFailToBringBack*`.
-
-**Cost.** One more call to each imported worker.
+**Tests.** The expected failures `Imports.IsExpectedToFailToBringBack*`.

@@ -110,7 +110,7 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
   const Bytes charged = control::charge_of(job).stored_bytes();
   if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
   if (fresh.claim().matrix_size() > claim.matrix_size()) {
-    if (control::holds_room(claim)) claim.set_outgrown_at_s(this_runtime().cluster_time_s());
+    if (claim.state() != pb::Claim::WAITING) claim.set_outgrown_at_s(this_runtime().cluster_time_s());
     if (!has_given_way(claim)) claim.clear_stalled_at_s();  // to wait for more is not to give way
     claim.set_state(pb::Claim::WAITING);
   }

@@ -330,27 +330,17 @@ control::Founder::Restore Records::restorer(std::vector<Conflict>* conflicts) {
   return [=, this](const control::Inheritance& inheritance) {
     Restoration restoration = restore_jobs(store_, inheritance, accounts_.restore(inheritance));
     if (conflicts) *conflicts = std::move(restoration.conflicts);
+    control::restore_imported_users(rpc_, members_.workers(), inheritance);
     return restoration.items;
   };
 }
 
-void Records::keep_founding() {
-  members_.keep_founding([this](const control::Inheritance& inheritance) {
-    auto items = restorer(nullptr)(inheritance);
-    control::restore_imported_users(rpc_, members_.workers(), inheritance, control::OrderedBy::members);
-    return items;
-  });
-}
+void Records::keep_founding() { members_.keep_founding(restorer(nullptr)); }
 
 Result<std::vector<std::string>> Records::recover(const control::Orders& orders,
                                                   std::vector<Conflict>* conflicts) {
   return capture([&] {
-    const auto restore = [&](const control::Inheritance& inheritance) {
-      auto items = restorer(conflicts)(inheritance);
-      control::restore_imported_users(rpc_, members_.workers(), inheritance, control::OrderedBy::admin);
-      return items;
-    };
-    members_.found(orders, restore).value();
+    members_.found(orders, restorer(conflicts)).value();
     std::vector<std::string> ids;
     for (const std::vector<pb::Job> jobs = table_.list().value(); const pb::Job& job : jobs) {
       if (job.recorded_state() != pb::UPLOADING || needs_record(job)) ids.push_back(job.id());

@@ -24,6 +24,21 @@ bool hundreds_would_fit(const pb::Job& job, const store::Ledger& ledger) {
   return ledger.is_ample(many);
 }
 
+// The run that waits keeps its job from expiring, and with it the rows of the smaller shape.
+void give_way_if_long_outgrown(control::JobTable& table, const pb::Job& job, const Settings& settings) {
+  const auto is_due = [&](const pb::Job& of) {
+    const pb::Claim& claim = of.claim();
+    return of.state() == pb::UPLOADING && claim.state() == pb::Claim::WAITING && !has_given_way(claim) &&
+           claim.outgrown_at_s() != 0 &&
+           this_runtime().confirmed_time_s() - claim.outgrown_at_s() > settings.upload_expiry_s;
+  };
+  if (!is_due(job)) return;
+  std::ignore = table.update(job.id(), [&](pb::Job& latest) -> Status {
+    if (is_due(latest)) latest.mutable_claim()->set_stalled_at_s(this_runtime().cluster_time_s());
+    return {};
+  });
+}
+
 }  // namespace
 
 Seconds touch_interval(const Settings& settings) {
@@ -35,6 +50,7 @@ Seconds touch_leeway(const Settings& settings) { return 1.5 * touch_interval(set
 void grant(pb::Claim& claim) {
   claim.set_state(pb::Claim::GRANTED);
   claim.set_grants(claim.grants() + 1);
+  if (claim.outgrown_at_s() != 0) claim.clear_stalled_at_s();
   claim.clear_outgrown_at_s();
 }
 
@@ -51,6 +67,7 @@ pb::Job Claims::obtain(const pb::Job& job) {
   if (const Status room = finder_.find(job, listed_claim(job), ledger); !room) {
     probe("node.upload_waits_its_turn");
     finder_.lapse_idle(whole_line);
+    give_way_if_long_outgrown(table_, job, finder_.settings());
     if (!job.matrix_of().empty()) end_stalemate(job, whole_line);
     if (job.reason() != room.error().message)
       finder_.move(job.id(), job.claim().state(), pb::Claim::WAITING, room.error().message);

@@ -243,7 +243,7 @@ TEST_P(Imports, AreNotOrderedByWorkersThatTheOperatorHasGivenUp) {
   });
 }
 
-TEST_P(Imports, ThatNobodyOrderedBringBackTheUsersAndTokensThatNobodyHasEnded) {
+TEST_P(Imports, ThatNobodyOrderedGiveNobodyAccess) {
   cluster.run([&] {
     for (const std::string user : {"admin", "bob", "dan"}) add_user(user, user + "'s").value();
     remove(most, false);
@@ -254,11 +254,34 @@ TEST_P(Imports, ThatNobodyOrderedBringBackTheUsersAndTokensThatNobodyHasEnded) {
     change([](pb::Accounts& accounts) { control::remove_user(accounts, "dan"); }).value();
     start(few), sleep_for(3 * kUntilAllIsQuiet);
     for (int i = 0; i < 2; ++i, lose_the_voters()) {
-      for (const char* token : {"admin", "ann", "bob", "laptop", "namesake"})
-        EXPECT_FALSE(refusal_of(token, "a1")) << token;
-      for (const char* token : {"cat", "dan", "phone", "eve"})
+      for (const char* token : {"admin", "bob", "namesake"}) EXPECT_FALSE(refusal_of(token, "a1")) << token;
+      for (const char* token : {"ann", "laptop", "cat", "dan", "phone", "eve"})
         EXPECT_EQ(refusal_of(token, "a1"), Code::unauthenticated) << token;
     }
+  });
+}
+
+// A known issue: a stale member, or an admin who has ended access meanwhile, would make that a leak.
+TEST_P(Imports, IsExpectedToFailToBringBackTheTokensOfMembersThatWereLeftOut) {
+  cluster.run([&] {
+    add_user("admin", "admin's").value(), remove(most, false), add_user("ann", "ann's").value();
+    start_the_removed_without_the_few(), start(few), sleep_for(3 * kUntilAllIsQuiet);
+    const bool is_refused = refusal_of("ann", "a1").has_value();
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+  });
+}
+
+// A known issue: accounts that have never been changed give way to the imported ones.
+TEST_P(Imports, IsExpectedToFailToKeepOutAUserWhoseRemovalTheImportedMemberMissed) {
+  cluster.run([&] {
+    const Names members(few.begin(), few.end() - 1), stale{few.back()};
+    via = members[0], remove(most, false), add_user("admin", "admin's").value();
+    add_user("eve", "eve's").value(), sleep_for(kUntilAllIsQuiet);
+    stop(stale), change([](pb::Accounts& accounts) { control::remove_user(accounts, "eve"); }).value();
+    stop(members), cluster.etcd.roll_back(empty), start(most), sleep_for(kTimeToCollect), via = "a2";
+    import(stale);
+    const bool is_admitted = !refusal_of("eve", via);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_admitted), "is_admitted");
   });
 }
 

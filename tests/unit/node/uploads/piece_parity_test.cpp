@@ -306,6 +306,31 @@ TEST_P(FlushedAndIdle, OutliveAnotherRunWhoseLargerShapeFindsNoRoom) {
   });
 }
 
+// Or two such jobs wait for each other for good, since each is kept alive by its later run.
+TEST_P(FlushedAndIdle, GiveWayOnceALargerShapeHasWaitedAsLongAsAnUploadLasts) {
+  cluster.settings.upload_expiry_s = 600;
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    const auto lapse = [](pb::Job& job) {
+      return job.mutable_claim()->set_state(pb::Claim::LAPSED), Status();
+    };
+    if (GetParam()) cluster.at("a1", [&](Worker& w) { return w.table().update("job", lapse); }).value();
+    for (world::Node& node : cluster.world.nodes())
+      node.drive().set_taken_by_others(node.drive().space().free - kGiB);
+    sleep_for(Seconds(60));
+    const auto has_given_way_after = [&](Seconds wait) {
+      for (const Instant end = now() + wait; now() < end; sleep_for(Seconds(20))) {
+        EXPECT_FALSE(cluster.once_at("b1", [&](Worker& worker) {
+          return worker.uploads().create("job", {20000}, {}, {}, {}, {.run = run_called("larger")});
+        }));
+      }
+      return has_given_way(cluster.at("a1", [](Worker& w) { return w.table().get("job"); })->claim());
+    };
+    EXPECT_FALSE(has_given_way_after(Seconds(540)));
+    EXPECT_TRUE(has_given_way_after(Seconds(120)));
+  });
+}
+
 TEST_F(FlushedColumns, AnUploadThatHasGivenWayIsExpectedToFailToKeepThem) {
   cluster.run([&] {
     put_half(0).value();
