@@ -93,8 +93,7 @@ bool are_needed(const UploadKey& upload, control::JobTable& table, Disk& disk, c
   return by(table.peek(upload.job_id)) || by(table.get(upload.job_id));
 }
 
-bool senders_stay(const UploadKey& upload, control::JobTable& table) {
-  const auto job = table.peek(upload.job_id);
+bool senders_stay(const UploadKey& upload, const Result<pb::Job>& job) {
   return job && std::ranges::any_of(job->uploads(), [&](const pb::Upload& listed) {
            return listed.number() == upload.number && listed.rereadable();
          });
@@ -145,7 +144,8 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
   serve();
   scope_.spawn([this] {
     const auto protect = [this](const UploadKey& upload, const auto& records) {
-      if (!senders_stay(upload, table_)) distribute(upload, records, store::Redundancy::full);
+      if (!senders_stay(upload, table_.peek(upload.job_id)))
+        distribute(upload, records, store::Redundancy::full);
     };
     for (;;) {
       const Seconds fair_share(double(directory_.workers().size()) / kCollectionsPerSecond);
@@ -220,7 +220,8 @@ void Assembler::place(const UploadKey& upload, const std::vector<PieceRecord>& r
   as_home.set_assembles(true);
   const bool is_alone = line.size() == 1;
   if (const store::ClusterMap cluster_map(directory_.workers()); is_alone && !needs_stripes(cluster_map)) {
-    if (cluster_map.wanted_tolerance() == 0) return hold_at(line[0].name, as_home, records).value();
+    if (cluster_map.wanted_tolerance() == 0 || senders_stay(upload, table_.get(upload.job_id)))
+      return hold_at(line[0].name, as_home, records).value();
     throw Failure(error(Code::unavailable,
                         "blocks need two workers that are live and do not drain, and only {} is",
                         line[0].name));
@@ -474,7 +475,8 @@ std::vector<UploadKey> Assembler::needed_uploads(bool with_backups) {
   std::vector<UploadKey> uploads = staged_.uploads();
   if (!with_backups) return uploads;
   std::erase_if(uploads, [this](const UploadKey& upload) {
-    return spares_backups(disk_, store_, directory_, upload.parts) || senders_stay(upload, table_);
+    return spares_backups(disk_, store_, directory_, upload.parts) ||
+           senders_stay(upload, table_.peek(upload.job_id));
   });
   return uploads;
 }

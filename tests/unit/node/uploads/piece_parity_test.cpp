@@ -258,6 +258,27 @@ TEST_F(FlushedColumns, OfFourWorkersAreAskedForAgainIfOnlyASenderThatStayedHasSe
   });
 }
 
+TEST_F(FlushedColumns, GoToALoneTakerOfFourOnlyIfTheirSendersStay) {
+  Cluster four(1, 1);
+  four.run([&] {
+    for (const char* name : {"b1", "c1"})
+      four.at("a1", [&](Worker& w) { return w.members().set_draining(name, true); }).value();
+    four.world.node("d1").lose_power(), sleep_for(Seconds(30));
+    const RunOfJob run{"job", parts, system.submission.run};
+    const auto send = [&](bool stays, const PieceRecord& record) {
+      return four.once_at("a1", [&](Worker& w) {
+        w.uploads().create("job", {kOrder}, {}, {}, {}, {.rereadable = stays, .run = run.run}).value();
+        return w.uploads().put_pieces(run, record.bytes());
+      });
+    };
+    const std::vector<PieceRecord> records = half_from(0);
+    const Status staying = send(true, records[0]), leaving = send(false, records[1]);
+    EXPECT_TRUE(staying) << staying.error().message;
+    ASSERT_FALSE(leaving);
+    EXPECT_EQ(leaving.error().code, Code::unavailable);
+  });
+}
+
 TEST_F(FlushedColumns, TheCountIsExpectedToFailToShowThoseThatAMajorityOfTheDisksHasTaken) {
   cluster.run([&] {
     put_half(0).value();
