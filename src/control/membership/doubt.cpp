@@ -27,6 +27,10 @@ Names strike_imported_disks(UnreadDisks& unread, const Survey& survey, const Nam
   return heard;
 }
 
+// Half may be absent from a founding if they are one site. But a doubt only counts, and another half can
+// confirm.
+Index minority_of(const Electorate& members) { return (std::ssize(members.all_but({})) - 1) / 2; }
+
 // Of a roster in which workers have left, or may have: a worker that is removed knows only of its drain.
 std::optional<Index> most_absent_after_shrinking(Roster roster, const Names& heard, const Names& unheard) {
   bool has_shrunk = false;
@@ -37,12 +41,12 @@ std::optional<Index> most_absent_after_shrinking(Roster roster, const Names& hea
   if (!has_shrunk) return std::nullopt;
   const Electorate shrunk(roster);
   const Index missing = std::ssize(shrunk.all_but({})) - std::ssize(shrunk.all_but(unheard));
-  if (missing > shrunk.most_absent()) return shrunk.most_absent();
+  if (missing > minority_of(shrunk)) return minority_of(shrunk);
   // Enough of its members are in. Those that have left still count as unheard, so they count as members too.
   for (auto& [name, record] : roster) {
     if (unheard.contains(name)) record.set_removed(false);
   }
-  return Electorate(roster).most_absent();
+  return minority_of(Electorate(roster));
 }
 
 // The survivors' roster may be from before the cluster grew or shrank. The imported disks know who came

@@ -175,7 +175,7 @@ void find_the_unheard(const Survey& survey, const Roster& earlier, bool may_have
   if (!may_have_forgotten && (are_enough || are_all_there)) return;
   plan.unheard = plan.unread = recent.all_but(heard);
   // No import can show that all are back whom nobody remembers.
-  plan.most_lost = may_have_forgotten ? -1 : recent.most_absent();
+  plan.most_lost = may_have_forgotten ? -1 : (std::ssize(recent.all_but({})) - 1) / 2;  // half can confirm
 }
 
 Roster roster_behind(const pb::Standing& standing, const Survey& survey) {

@@ -65,6 +65,22 @@ class Imports : public Histories {
     return !refusal_of("dan", via);
   }
 
+  // Of the members a1, a2, b1 and d1, only a1 and b1 know of the revocation.
+  bool admits_a_token_that_half_have_revoked(bool survivor_missed_a_retirement) {
+    add_user("admin", "admin's").value(), add_user("dan", "dan's").value(), via = "a1";
+    remove({"b2", "c2", "d2"}, true), sleep_for(kUntilAllIsQuiet);
+    if (survivor_missed_a_retirement) stop({"d1"});
+    remove({"c1"}, true), sleep_for(kUntilAllIsQuiet);
+    stop(survivor_missed_a_retirement ? Names{"a2"} : Names{"a2", "d1"});
+    change([](pb::Accounts& accounts) { control::remove_user(accounts, "dan"); }).value();
+    stop({"a1", "b1"}), cluster.etcd.roll_back(empty), start({"d1"}), via = "d1";
+    const control::Orders orders{.force = true, .token = sha256(token_of("admin's"))};
+    ask([&](Worker& worker) { return worker.records().recover(orders); }).value();
+    import(survivor_missed_a_retirement ? Names{"a2", "c1"} : Names{"a2"});
+    EXPECT_FALSE(refusal_of("admin", via));
+    return !refusal_of("dan", via);
+  }
+
   std::string findings() {
     const auto examine = [](Worker& worker) {
       return capture([&] { return doctor_document(worker, false)["findings"].dump(); });
@@ -202,6 +218,14 @@ TEST_P(Imports, LeaveTheirUsersWithoutAccessUntilAnAdminGivesThemAToken) {
 
 TEST_P(Imports, OfRetiredWorkersEndNoSuspension) {
   cluster.run([&] { EXPECT_FALSE(admits_a_revoked_token_once_the_retired_are_imported(true)); });
+}
+
+TEST_P(Imports, EndNoSuspensionWhileHalfAreUnheard) {
+  cluster.run([&] { EXPECT_FALSE(admits_a_token_that_half_have_revoked(false)); });
+}
+
+TEST_P(Imports, EndNoSuspensionWhileHalfOfAShrunkRosterAreUnheard) {
+  cluster.run([&] { EXPECT_FALSE(admits_a_token_that_half_have_revoked(true)); });
 }
 
 TEST_P(Imports, OfEveryMemberEndASuspensionWithoutTheRetired) {
