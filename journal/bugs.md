@@ -558,6 +558,7 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2972 [Two larger shapes waited for each other for good](2972-larger-shapes-waited-for-good.md)
 - 2973 [A lone taker refused senders that stay](2973-a-lone-taker-refused-senders-that-stay.md)
 - 2974 [A doubt ended while half of the workers were unheard](2974-a-doubt-ended-with-half-unheard.md)
+- 2975 [Evicted caches kept `cluster` counting](2975-evicted-caches-slowed-the-count.md)
 - 2600 [A job that crashed its workers, or outgrew their memory, stopped them and never failed](2600-a-job-that-crashed-its-workers-never-failed.md)
 - 2601 [A power cut cost more than the budget: the second attempt](2601-snapshots-for-a-power-cut.md)
 - 2602 [Helpers and passengers lost their whole refinement](2602-helpers-and-passengers-lost-their-refinement.md)

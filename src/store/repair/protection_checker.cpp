@@ -17,9 +17,13 @@ constexpr Seconds kSilenceIsBelieved{2};
 constexpr std::size_t kMostUnderway = 128;
 constexpr Index kBucketsPerRound = 64, kRoundsAtOnce = 4;
 
-bool is_cache(const pb::StoreRequired& required) {
-  const auto name = required.count() == 0 ? parse_bucket_name(required.bucket()) : std::nullopt;
+bool is_of_matrix(const std::string& bucket) {
+  const auto name = parse_bucket_name(bucket);
   return name && (name->kind == "matrix" || name->kind == "manifest" || name->kind == "patch");
+}
+
+bool is_cache(const pb::StoreRequired& required) {
+  return required.count() == 0 && is_of_matrix(required.bucket());
 }
 
 bool is_replaceable(const pb::StoreRequired& required) {
@@ -68,7 +72,7 @@ pb::StoreProtection ProtectionChecker::assess(const pb::StoreAskProtection& ask)
   if (ask.membership() != peers_.cluster_map()->membership_hash()) return {};
   for (const auto& [worker, mark] : ask.marks()) note_mark(worker, mark);
   bool awaits_inventory = false;
-  std::vector<std::string> replaceable;
+  std::vector<std::string> in_bulk;
   for (const pb::StoreRequired& required : ask.required()) {
     Bucket& bucket = buckets_[required.bucket()];
     const std::string latest = required.SerializeAsString();
@@ -76,14 +80,18 @@ pb::StoreProtection ProtectionChecker::assess(const pb::StoreAskProtection& ask)
     const pb::StoreProtection known = verdict(required, ask);
     awaits_inventory |= !known.complete();
     if (is_replaceable(required)) {
-      if (!known.complete()) replaceable.push_back(required.bucket());
+      if (!known.complete()) in_bulk.push_back(required.bucket());
     } else if (!known.complete() ||
                ((known.unreadable() > 0 || bucket.finding->retention == Retention::keep_copies) &&
                 now() - bucket.finding->began > kLookAgainAfter)) {
       take_inventory_soon(required);
+      // Evicted caches can be thousands, and no scanner comes across them.
+      const bool may_be_evicted = is_cache(required) && (!bucket.finding || bucket.finding->readable.empty());
+      if (may_be_evicted && !known.complete() && !underway_.contains(required.bucket()))
+        in_bulk.push_back(required.bucket());
     }
   }
-  take_inventories_soon(std::move(replaceable));
+  take_inventories_soon(std::move(in_bulk));
   if (awaits_inventory)
     inventory_taken_.wait_for(kTimeout, [&] { return underway_.empty() && !many_underway_; });
   const auto is_weak_cache = [&](const pb::StoreRequired& required) {
@@ -219,7 +227,13 @@ void ProtectionChecker::take_inventories_soon(std::vector<std::string> buckets) 
           const Instant began = now();
           const std::vector<Inventory> found =
               take_inventories(peers_, some, Peers::Wait::for_failure_timeout);
-          for (std::size_t i = 0; i < some.size(); ++i) note(some[i], found[i], began);
+          for (std::size_t i = 0; i < some.size(); ++i) {
+            // What is left of a cache counts by its retention, which is not asked for here.
+            if (!is_of_matrix(some[i]))
+              note(some[i], found[i], began);
+            else if (found[i].block_health.empty())
+              note(some[i], found[i], began, Retention::cache);
+          }
         });
     many_underway_ = false;
     inventory_taken_.notify();

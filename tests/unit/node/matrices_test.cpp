@@ -207,6 +207,19 @@ TEST_F(Matrices, WhileWorkersAreDownTheFiguresPromiseNoMoreThanACacheCanSpare) {
   });
 }
 
+TEST_F(Matrices, ThousandsOfEvictedCachesAreCountedByTheSecondReading) {
+  cluster.run([&] {
+    std::vector<pb::StoreRequired> evicted(4000);
+    for (std::size_t i = 0; i < evicted.size(); ++i)
+      evicted[i].set_bucket(bucket_name("matrix", fmt::format("job{}", i), 1));
+    const auto count = [&](Worker& w) {
+      return Result(w.store().protection(evicted, store::RollCall::call));
+    };
+    sleep_for(Seconds(30)), cluster.at("a1", count).value(), sleep_for(Seconds(10));
+    EXPECT_TRUE(cluster.at("a1", count)->complete);
+  });
+}
+
 TEST_F(Matrices, ACacheThatIsEvictedOrExpiredDoesNotHoldBackTheAllClear) {
   cluster.run([&] {
     solve("job");
