@@ -39,6 +39,7 @@ class Grid final : public stand_in::Team {
   explicit Grid(int context) : context_(context) { Cblacs_gridinfo(context, &rows, &cols, &row, &col); }
 
   bool is_root() const override { return row == 0 && col == 0; }
+  bool is_alone() const override { return rows * cols == 1; }
   // Of numbers that are not negative. No process goes on before all have come here.
   int largest(int number) const override {
     Cigamx2d(context_, "All", " ", 1, 1, &number, 1, nullptr, nullptr, -1, -1, -1);

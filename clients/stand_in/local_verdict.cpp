@@ -114,7 +114,7 @@ class Judge {
 
   bool begin(Holds holds, Index columns) {
     return team_.all_have_memory([&] {
-      matrix_.emplace(lu_, holds);
+      matrix_.emplace(lu_, holds, columns);
       if (team_.is_root()) numbers_ = Matrix<E>(n_, std::clamp<Index>(columns, 1, kBatch));
     });
   }

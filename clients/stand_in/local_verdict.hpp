@@ -13,7 +13,7 @@ namespace farsolve::stand_in {
 
 // The real library, and its factors of A.
 struct RealLu {
-  static constexpr int kColumns = 8;
+  static constexpr int kColumns = 64;
 
   const char* routine;
   const Team& team;

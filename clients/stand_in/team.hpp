@@ -16,6 +16,7 @@ class Team {
 
   virtual ~Team() = default;
   virtual bool is_root() const { return true; }
+  virtual bool is_alone() const { return true; }
   virtual int largest(int number) const { return number; }
   virtual void broadcast(double*, int) const {}
   // Combines every process's numbers into the root's.

@@ -5,7 +5,7 @@ namespace {
 
 using namespace numeric;
 
-constexpr Index kColumns = RealLu::kColumns, kTerms = 32;
+constexpr Index kFewestColumns = 8;
 
 Wide add(Wide a, Wide b) { return a + b; }
 Wide larger(Wide a, Wide b) { return std::max(a, b); }
@@ -14,8 +14,12 @@ Op then(Op first, Op second) { return first == second ? Op::plain : Op::adjoint;
 }  // namespace
 
 template <Scalar T>
-TeamMatrix<T>::TeamMatrix(const RealLu& lu, Holds holds)
-    : lu_(lu), holds_(holds), block_(n_ * kColumns), next_(block_) {}
+TeamMatrix<T>::TeamMatrix(const RealLu& lu, Holds holds, Index loads)
+    : lu_(lu),
+      holds_(holds),
+      width_(std::clamp<Index>(loads, kFewestColumns, RealLu::kColumns)),
+      block_(n_ * width_),
+      next_(block_) {}
 
 template <Scalar T>
 View<T> TeamMatrix<T>::view(const Piece& piece) {
@@ -49,7 +53,7 @@ void TeamMatrix<T>::put(Index first, Index columns, const Piece& piece) const {
 template <Scalar T>
 void TeamMatrix<T>::get(const Piece& piece, Index first, Index columns) {
   const View<T> a = view(piece);
-  std::ranges::fill(block_, Sum());
+  std::fill_n(block_.begin(), n_ * columns, Sum());
   for (Index j = 0; j < a.cols; ++j) {
     const Index k = piece.cols[j] - first;
     for (Index i = 0; k >= 0 && k < columns && i < a.rows; ++i)
@@ -60,17 +64,17 @@ void TeamMatrix<T>::get(const Piece& piece, Index first, Index columns) {
 
 template <Scalar T>
 void TeamMatrix<T>::read(const Piece& b, Index first, Index columns, View<E> into) {
-  for (Index done = 0; done < columns; done += kColumns) {
-    get(b, first + done, std::min(kColumns, columns - done));
-    const View<E> some = into.clipped(0, done, n_, std::min(kColumns, columns - done));
+  for (Index done = 0; done < columns; done += width_) {
+    get(b, first + done, std::min(width_, columns - done));
+    const View<E> some = into.clipped(0, done, n_, std::min(width_, columns - done));
     for (Index at = 0; at < n_ * some.cols; ++at) some(at % n_, at / n_) = E(block_[at].value);
   }
 }
 
 template <Scalar T>
 void TeamMatrix<T>::write(View<const E> x, Index first, Index columns, const Piece& b) {
-  for (Index done = 0; done < columns; done += kColumns) {
-    const Index count = std::min(kColumns, columns - done);
+  for (Index done = 0; done < columns; done += width_) {
+    const Index count = std::min(width_, columns - done);
     for (Index at = 0; lu_.team.is_root() && at < n_ * count; ++at)
       block_[at].value = x(at % n_, done + at / n_);
     broadcast(count), put(first + done, count, b);
@@ -108,32 +112,11 @@ Scaling TeamMatrix<T>::scaling(Op op) {
 
 // The lower part has ones on its diagonal.
 template <Scalar T>
-void TeamMatrix<T>::multiply(Part part, Op op, Index columns) {
-  const View<T> a = view(lu_.a);
-  const bool is_plain = op == Op::plain;
-  const auto &outer = is_plain ? lu_.a.rows : lu_.a.cols, &inner = is_plain ? lu_.a.cols : lu_.a.rows;
-  const Index outer_step = is_plain ? 1 : a.stride, inner_step = is_plain ? a.stride : 1;
+void TeamMatrix<T>::multiply(Part part, Op op, Index columns, bool is_rough) {
   broadcast(columns);
-  std::ranges::fill(next_, Sum());
-  if (part == Part::lower && lu_.team.is_root()) next_ = block_;
-  for (Index first = 0; first < std::ssize(inner); first += kTerms) {
-    const Index end = std::min(first + kTerms, std::ssize(inner));
-    for (Index k = 0; k < columns; ++k) {
-      const Sum* const x = &block_[k * n_];
-      if (std::all_of(&inner[first], inner.data() + end, [x](Index j) { return x[j].moduli == 0; })) continue;
-      for (Index o = 0; o < std::ssize(outer); ++o) {
-        Sum sum = next_[k * n_ + outer[o]];
-        for (Index t = first; t < end; ++t) {
-          const bool is_lower = is_plain ? outer[o] > inner[t] : inner[t] > outer[o];
-          if (part != Part::all && is_lower != (part == Part::lower)) continue;
-          const E entry = a.data[o * outer_step + t * inner_step];
-          sum.value += widened(is_plain ? entry : conjugate(entry)) * x[inner[t]].value;
-          sum.moduli += modulus(entry) * x[inner[t]].moduli;
-        }
-        next_[k * n_ + outer[o]] = sum;
-      }
-    }
-  }
+  std::fill_n(next_.begin(), n_ * columns, Sum());
+  if (part == Part::lower && lu_.team.is_root()) std::copy_n(block_.begin(), n_ * columns, next_.begin());
+  product_.add({part, op, is_rough}, block_.data(), columns, next_.data());
   block_.swap(next_);
   fold(columns, add);
 }
@@ -163,16 +146,17 @@ bool TeamMatrix<T>::obey(Order order) {
     broadcast(columns), put(0, columns, lu_.work);
     lu_.getrs(op == Op::plain ? 'N' : 'C', int(columns));
     get(lu_.work, 0, columns);
-  } else if (task == Task::multiply) {
-    holds_ == Holds::matrix ? multiply(Part::all, op, columns) : multiply_by_factors(op, columns);
+  } else if (task != Task::none) {
+    holds_ == Holds::matrix ? multiply(Part::all, op, columns, task == Task::multiply_roughly)
+                            : multiply_by_factors(op, columns);
   }
   return task != Task::none;
 }
 
 template <Scalar T>
 void TeamMatrix<T>::apply(Task task, Op op, Index columns, const auto& input, const auto& output) {
-  for (Index first = 0; first < columns; first += kColumns) {
-    const Index count = std::min(kColumns, columns - first);
+  for (Index first = 0; first < columns; first += width_) {
+    const Index count = std::min(width_, columns - first);
     for (Index at = 0; at < n_ * count; ++at) {
       const Value value = input(at % n_, first + at / n_);
       block_[at] = {value, modulus(value)};
@@ -207,8 +191,10 @@ auto TeamMatrix<T>::system(Op op, const Scaling& scaling) -> RemoteSystem<E> {
   };
   system.multiply = [this, op, rows](View<const E> x, Summation summation) {
     const auto products = Products<E>::zeros(n_, x.cols, summation);
+    const bool is_rough = summation != Summation::doubled && x.cols > kFewestColumns;
     apply(
-        Task::multiply, op, x.cols, [&](Index i, Index k) { return widened(x(i, k)); },
+        is_rough ? Task::multiply_roughly : Task::multiply, op, x.cols,
+        [&](Index i, Index k) { return widened(x(i, k)); },
         [&](Index i, Index k, const Sum& sum) {
           const Wide scale = wide_power_of_two(rows[i]);
           const E rounded = products.signed_sum(i, k) = E(sum.value * scale);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "clients/stand_in/local_verdict.hpp"
+#include "clients/stand_in/piece_product.hpp"
 #include "numeric/refinement/remote_system.hpp"
 
 namespace farsolve::stand_in {
@@ -16,7 +17,7 @@ class TeamMatrix {
   // smaller, and bounds their own rounding too.
   enum class Holds { matrix, factors };
 
-  TeamMatrix(const RealLu& lu, Holds holds);
+  TeamMatrix(const RealLu& lu, Holds holds, Index loads);
 
   // These three are for every process. The results are the root's.
   numeric::Scaling scaling(Op op);
@@ -33,12 +34,10 @@ class TeamMatrix {
  private:
   using Wide = numeric::Wide;
   using Value = decltype(numeric::widened(E()));
-  struct Sum {
-    Value value = 0;
-    Wide moduli = 0;
-  };
-  enum class Task { none, multiply, solve };
-  enum class Part { all, lower, upper };
+  using Sum = WideSum<E>;
+  using Part = typename PieceProduct<T>::Part;
+  // Products with the factors are never rough, since their terms can be far larger than those of A.
+  enum class Task { none, multiply, multiply_roughly, solve };
   using Order = std::array<double, 3>;
 
   static numeric::View<T> view(const Piece& piece);
@@ -47,15 +46,16 @@ class TeamMatrix {
   void order(Task task, Op op, Index columns) { obey({double(task), double(op), double(columns)}); }
   bool obey(Order order);
   void apply(Task task, Op op, Index columns, const auto& input, const auto& output);
-  void multiply(Part part, Op op, Index columns);
+  void multiply(Part part, Op op, Index columns, bool is_rough = false);
   void multiply_by_factors(Op op, Index columns);
   void put(Index first, Index columns, const Piece& piece) const;
   void get(const Piece& piece, Index first, Index columns);
 
   const RealLu& lu_;
   const Holds holds_;
-  const Index n_ = std::ssize(lu_.swaps);
+  const Index n_ = std::ssize(lu_.swaps), width_;
   std::vector<Sum> block_, next_;  // whole columns, in every process
+  PieceProduct<T> product_{lu_.a, n_, width_, lu_.team.is_alone()};
 };
 
 }  // namespace farsolve::stand_in
