@@ -1,13 +1,14 @@
 #pragma once
 
 #include <dlfcn.h>
-#include <unistd.h>
 
+#include <memory>
 #include <string>
 
 #include "clients/scalapack/distributed.hpp"
 #include "clients/stand_in/conventions.hpp"
 #include "clients/stand_in/local_verdict.hpp"
+#include "clients/stand_in/memory_pools.hpp"
 
 namespace farsolve::scalapack {
 
@@ -46,7 +47,7 @@ class RealScalapack {
   RealScalapack(const char* name, const Grid& grid, const Submatrix& a) : name_(name), grid_(grid), a_(a) {}
 
   int factor_and_solve(int* pivots, const Submatrix& b) {
-    if (!copy_in()) return FARSOLVE_FAILED;
+    if (!copy_in(b.cols)) return FARSOLVE_FAILED;
     int info = 0;
     call("getrf", &a_.rows, &a_.rows, copy_.local, &kOne, &kOne, &layout_, pivots_.data(), &info);
     const stand_in::RealLu lu = real_lu(read_swaps(grid_, copy_, pivots_.data()));
@@ -55,50 +56,64 @@ class RealScalapack {
   }
 
   int solve(char trans, const std::vector<int64_t>& swaps, const Submatrix& b) {
-    if (!copy_in()) return FARSOLVE_FAILED;
+    if (!copy_in(b.cols)) return FARSOLVE_FAILED;
     write_swaps(swaps, grid_, copy_, pivots_.data());
     return solve_and_judge(real_lu(swaps), trans, b.piece(grid_), b.cols);
   }
 
  private:
   static constexpr int kOne = 1, kTile = 64, kStrip = 256, kStrips = 2;
+  static constexpr double kSlack = 128 << 20, kBytesPerUnknown = 96;
 
-  void call(const char* routine, auto... arguments) const {
+  // PBLAS ends the program if it finds no memory for its buffers, so nothing else may take theirs. It keeps
+  // some of them.
+  void call(const char* routine, auto... arguments) {
+    reserve_.reset();
     pass_on((std::string(name_, 2) + routine).c_str(), arguments...);
+    for (int64_t count = reserve_size(); count > 0 && !reserve_; count = count * 7 / 8)
+      reserve_.reset(new (std::nothrow) double[count]);
   }
+
+  int64_t reserve_size() const { return int64_t{kStrips} * kStrip * a_.rows * a_.width(); }
 
   Descriptor layout_for(int cols) const {
     const int held = int(Share{0, a_.rows, kTile, grid_.rows, grid_.row}.end_local());
     return {1, a_.layout.context, a_.rows, cols, kTile, kTile, 0, 0, std::max(1, held)};
   }
 
-  // Over the processes that share this one's memory.
-  double sum_on_host(double own) const {
-    char name[256] = {};
-    ::gethostname(name, sizeof name - 1);
-    const double host = uint32_t(std::hash<std::string_view>()(name));
+  // Over the processes that have this key.
+  double sum_with(double key, double own) const {
     const int count = 2 * grid_.rows * grid_.cols, place = 2 * (grid_.row * grid_.cols + grid_.col);
     std::vector<double> all(count);
-    all[place] = host, all[place + 1] = own;
+    all[place] = key, all[place + 1] = own;
     grid_.sum_at_root(all.data(), count), grid_.broadcast(all.data(), count);
     double sum = 0;
-    for (int k = 0; k < count; k += 2) sum += all[k] == host ? all[k + 1] : 0;
+    for (int k = 0; k < count; k += 2) sum += all[k] == key ? all[k + 1] : 0;
     return sum;
   }
 
-  bool copy_in() {
+  // Whether each process may fill so many more bytes of its own.
+  bool fit_together(double bytes) const {
+    bool is_short = false;
+    for (const stand_in::MemoryPool& pool : stand_in::memory_pools()) {
+      const double wanted = sum_with(pool.key, bytes), used = sum_with(pool.key, pool.used);
+      is_short |= wanted > std::max(pool.size - used - kSlack, kSlack / 2);
+    }
+    return !grid_.largest(is_short);
+  }
+
+  bool copy_in(int loads) {
+    using stand_in::RealLu;
     const int64_t length = int64_t{layout_.leading} * a_.width(),
                   cols = std::max<int64_t>(1, copy_.col_share(grid_).end_local());
-    const double on_host = sum_on_host(double(length * cols * sizeof(double)));
-    const auto check = [&] {
-      stand_in::check_room_for_copy(a_.share(grid_)), stand_in::check_room_on_host(on_host);
-    };
-    const bool has_room = grid_.all_have_memory(check) && grid_.all_have_memory([&] {
-      numbers_.resize(length * cols);
-      columns_.resize(length * work_.cols), pivots_.resize(layout_.leading + kTile);
-      // PBLAS would end the program if it found no memory for its buffers.
-      ::operator delete(::operator new(sizeof(double) * kStrips * kStrip * a_.rows * a_.width()));
-    });
+    const double for_verdict =
+        kBytesPerUnknown * a_.rows * std::clamp(loads, RealLu::kFewestColumns, RealLu::kColumns);
+    const bool has_room = fit_together(double(length * cols * sizeof(double)) + for_verdict) &&
+                          grid_.all_have_memory(a_.rows, [&] {
+                            numbers_.resize(length * cols);
+                            columns_.resize(length * work_.cols), pivots_.resize(layout_.leading + kTile);
+                            reserve_.reset(new double[reserve_size()]);
+                          });
     copy_.local = numbers_.data(), work_.local = columns_.data();
     if (has_room) return copy(a_, copy_), true;
     if (grid_.is_root()) stand_in::say(name_, c_library::kOutOfMemory);
@@ -106,7 +121,7 @@ class RealScalapack {
   }
 
   // In strips, since p?geadd buffers what it moves.
-  void copy(const Submatrix& from, const Submatrix& to) const {
+  void copy(const Submatrix& from, const Submatrix& to) {
     // It would end the program over a process that holds nothing of the submatrix.
     const auto clipped = [](const Submatrix& each) {
       Descriptor layout = each.layout;
@@ -139,6 +154,7 @@ class RealScalapack {
   Submatrix work_{nullptr, a_.type, 1, 1, a_.rows, work_layout_.cols, work_layout_};
   std::vector<double> numbers_, columns_;
   std::vector<int> pivots_;
+  std::unique_ptr<double[]> reserve_;  // never touched
 };
 
 }  // namespace farsolve::scalapack

@@ -1,7 +1,6 @@
 #include "clients/stand_in/local_verdict.hpp"
 
 #include <cfenv>
-#include <fstream>
 #include <map>
 #include <mutex>
 
@@ -113,7 +112,7 @@ class Judge {
   }
 
   bool begin(Holds holds, Index columns) {
-    return team_.all_have_memory([&] {
+    return team_.all_have_memory(n_, [&] {
       matrix_.emplace(lu_, holds, columns);
       if (team_.is_root()) numbers_ = Matrix<E>(n_, std::clamp<Index>(columns, 1, kBatch));
     });
@@ -259,14 +258,6 @@ int with_judge(const RealLu& lu, const auto& call) {
 
 void check_room_for_copy(const farsolve_array& a) {
   if (column_bytes(a) * a.cols > std::max(page_cache_size(), 64 * kMiB)) throw std::bad_alloc();
-}
-
-void check_room_on_host(double bytes) {
-  std::ifstream figures("/proc/meminfo");
-  for (std::string word; figures >> word;) {
-    if (double kib = 0; word == "MemAvailable:" && figures >> kib && bytes > 1024 * kib)
-      throw std::bad_alloc();
-  }
 }
 
 int judge_and_solve(const RealLu& lu, bool has_zero_pivot, const Piece& b, int64_t columns,

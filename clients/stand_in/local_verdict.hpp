@@ -13,7 +13,7 @@ namespace farsolve::stand_in {
 
 // The real library, and its factors of A.
 struct RealLu {
-  static constexpr int kColumns = 64;
+  static constexpr int kFewestColumns = 8, kColumns = 64;  // that are handled at once
 
   const char* routine;
   const Team& team;
@@ -25,8 +25,6 @@ struct RealLu {
 
 // Throws std::bad_alloc if the kernel might grant a copy of `a`, and then end the program for it.
 void check_room_for_copy(const farsolve_array& a);
-// Likewise, for the bytes of all the copies on this host.
-void check_room_on_host(double bytes);
 
 // While the program's array has A. Overwrites the `columns` of B with x, and then has `deliver` put the
 // factors in that array.

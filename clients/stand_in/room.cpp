@@ -30,8 +30,7 @@ RoomWait::Advice RoomWait::beside_own_pins(Clock::duration patience, Marks marks
   if (ended != ended_when_full && Clock::now() - *stuck_since_ < patience) return Advice::try_again;
   say(routine_,
       "the cluster has no room for A beside the matrices that are pinned, this program's among them, so A is "
-      "left to the real library, and each load is slow to verify. Free or reuse the arrays of factors that "
-      "the program no longer needs, or "
+      "left to the real library. Free or reuse the arrays of factors that the program no longer needs, or "
       "delete other jobs");
   withdraw(marks);
   ended_when_full = ended;

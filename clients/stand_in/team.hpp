@@ -22,10 +22,12 @@ class Team {
   // Combines every process's numbers into the root's.
   virtual void fold_at_root(std::span<long double>, Fold) const {}
 
-  bool all_have_memory(const auto& allocate) const {
+  // With enough to spare for the few vectors of order n that every process needs afterwards.
+  bool all_have_memory(int64_t n, const auto& allocate) const {
     bool is_short = false;
     try {
       allocate();
+      ::operator delete(::operator new(256 * n + (1 << 20)));
     } catch (const std::bad_alloc&) {
       is_short = true;
     }

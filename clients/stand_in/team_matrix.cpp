@@ -5,8 +5,6 @@ namespace {
 
 using namespace numeric;
 
-constexpr Index kFewestColumns = 8;
-
 Wide add(Wide a, Wide b) { return a + b; }
 Wide larger(Wide a, Wide b) { return std::max(a, b); }
 Op then(Op first, Op second) { return first == second ? Op::plain : Op::adjoint; }
@@ -17,7 +15,7 @@ template <Scalar T>
 TeamMatrix<T>::TeamMatrix(const RealLu& lu, Holds holds, Index loads)
     : lu_(lu),
       holds_(holds),
-      width_(std::clamp<Index>(loads, kFewestColumns, RealLu::kColumns)),
+      width_(std::clamp<Index>(loads, RealLu::kFewestColumns, RealLu::kColumns)),
       block_(n_ * width_),
       next_(block_) {}
 
@@ -191,7 +189,7 @@ auto TeamMatrix<T>::system(Op op, const Scaling& scaling) -> RemoteSystem<E> {
   };
   system.multiply = [this, op, rows](View<const E> x, Summation summation) {
     const auto products = Products<E>::zeros(n_, x.cols, summation);
-    const bool is_rough = summation != Summation::doubled && x.cols > kFewestColumns;
+    const bool is_rough = summation != Summation::doubled && x.cols > RealLu::kFewestColumns;
     apply(
         is_rough ? Task::multiply_roughly : Task::multiply, op, x.cols,
         [&](Index i, Index k) { return widened(x(i, k)); },
