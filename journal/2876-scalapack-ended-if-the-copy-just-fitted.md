@@ -8,4 +8,4 @@
 
 **Test.** By hand, with `RLIMIT_DATA` in steps around the copy's size. The sum over the host was not tried with a full memory.
 
-**Left.** A cgroup that several processes share, and that is far smaller than the host, is still compared with each one's share.
+[3051](3051-the-verdict-could-take-the-memory-of-pblas.md) adds tests, and counts a cgroup that several processes share.

@@ -529,6 +529,9 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2875 [A cantilever's round data passed for a coarse print](2875-round-data-passed-for-a-coarse-print.md)
 - 2876 [ScaLAPACK ended the program if the copy just fitted](2876-scalapack-ended-if-the-copy-just-fitted.md)
 - 2877 [A later local solve can miss the gate](2877-a-later-local-solve-can-miss-the-gate.md)
+- 3050 [The stand-ins' own verdict took hours for many loads](3050-the-local-verdict-took-hours-for-many-loads.md)
+- 3051 [The verdict could take the memory of PBLAS, and a shared cgroup was not counted](3051-the-verdict-could-take-the-memory-of-pblas.md)
+- 3052 [Factors that equalled a refused matrix were refused](3052-factors-that-equalled-a-refused-matrix.md)
 - 2563 [Uploaded rows were evicted after two idle minutes](2563-uploaded-rows-were-evicted-after-two-idle-minutes.md)
 - 2700 [The Slurm script awaited a cluster that needed its worker](2700-the-slurm-script-awaited-a-cluster-that-needed-its-worker.md)
 - 2701 [Nothing paged when only one site had workers](2701-nothing-paged-when-only-one-site-had-workers.md)

@@ -151,9 +151,10 @@ struct Routines {
                                                  : 0;
     real.integers.write(info, -bad);  // OpenBLAS only prints it
     if (bad == 0 && loads.cols > 0) {
-      if (is_marked(lu)) return report(real, info, solve(real.name, *trans, lu, 4, loads));
+      // This comes first, since a triangular matrix that was once refused is its own factor.
       if (is_large(lu) && were_any_judged(alone) && were_judged(alone, lu, swaps_in(pivots, lu.rows)))
         return report(real, info, solve_here(*trans, lu, pivots, loads));
+      if (is_marked(lu)) return report(real, info, solve(real.name, *trans, lu, 4, loads));
     }
     real(trans, n, nrhs, a, lda, pivots, b, ldb, info, kOneLetter);
   }

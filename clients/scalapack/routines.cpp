@@ -177,8 +177,8 @@ void drive(const char* name, int& info, auto... arguments) {
                  double* b, In ib, In jb, const int* descb, int& info) {                                     \
     const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                              \
     const Submatrix loads = submatrix(#p, b, ib, jb, n, nrhs, descb);                                        \
-    const auto outcome = is_marked(lu) ? getrs(#p "getrs", *trans, lu, loads)                                \
-                                       : solve_here(#p "getrs", *trans, lu, ipiv, loads);                    \
+    auto outcome = solve_here(#p "getrs", *trans, lu, ipiv, loads);                                          \
+    if (!outcome && is_marked(lu)) outcome = getrs(#p "getrs", *trans, lu, loads);                           \
     if (!outcome)                                                                                            \
       return pass_on(#p "getrs", trans, &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info,      \
                      sizeof *trans);                                                                         \

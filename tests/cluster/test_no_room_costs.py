@@ -57,6 +57,17 @@ def test_many_loads_are_right_in_any_units_and_for_either_side(cluster: Cluster,
         """)
 
 
+def test_factors_that_equal_a_refused_matrix_are_taken(cluster: Cluster, scratch: Path) -> None:
+    run_without_room(cluster, scratch, """
+        upper = np.triu(a)
+        assert call("gesv", upper, x * np.nan)[-1] == -6
+        lu, pivots, info = call("getrf", upper)
+        found, later = call("getrs", lu, pivots, upper @ x)
+        assert info == later == 0 and (lu == upper).all() and np.allclose(found, x)
+        assert call("getrs", upper, 0 * pivots, x)[1] == -4
+        """)
+
+
 # In processor time, against this machine's own for a product of that order in extended precision.
 def test_an_inverse_is_not_verified_by_passes_in_extended_precision(
         cluster: Cluster, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -69,8 +80,7 @@ def test_an_inverse_is_not_verified_by_passes_in_extended_precision(
             return time.process_time() - began
         large = random.standard_normal((1500, 1500))
         wide = large.astype(np.longdouble)
-        one_pass = 5 * seconds(lambda: wide[:300] @ wide.T)
+        one_pass = 15 * seconds(lambda: wide[:100] @ wide.T)
         inverse = seconds(lambda: np.linalg.inv(large))
-        open("/dev/shm/st2/ratios", "a").write(f"{inverse} {one_pass}\\n")
-        assert inverse < 2 * one_pass, (inverse, one_pass)
+        assert inverse < 0.75 * one_pass, (inverse, one_pass)
         """)
