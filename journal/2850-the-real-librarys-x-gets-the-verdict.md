@@ -18,3 +18,5 @@ Wilkinson's matrix, whose factors are useless, is refused, where the cluster sol
 
 **Cost.** Memory for one more matrix during the call, and under ScaLAPACK during each later solve. Without it the call fails, and leaves A.
 Each call takes some ten solves, and several passes in extended precision on one thread for each right-hand side. An independent check timed it: a `dgetrs` of order 4,000 takes 0.38 s in place of 0.006 s, and an inverse of order 1,200 takes 13 s in place of 0.19 s. That would be 17 hours at order 20,000. [3050](3050-the-local-verdict-took-hours-for-many-loads.md) has the costs since.
+
+The whole suite then found that the library needed two more routines of BLACS from every program. They are weak symbols now, and `test_the_stand_in_blames_no_argument_for_a_job_that_is_too_large` links again.

@@ -13,8 +13,9 @@ void Cigamx2d(int context, const char* scope, const char* topology, int m, int n
               int* columns, int ldi, int to_row, int to_column);
 void Cdgsum2d(int context, const char* scope, const char* topology, int m, int n, double* a, int lda,
               int to_row, int to_column);
-void Cdgesd2d(int context, int m, int n, double* a, int lda, int to_row, int to_column);
-void Cdgerv2d(int context, int m, int n, double* a, int lda, int from_row, int from_column);
+// Used only once a shared ScaLAPACK has taken over, which needs them itself. No other program must have them.
+[[gnu::weak]] void Cdgesd2d(int context, int m, int n, double* a, int lda, int to_row, int to_column);
+[[gnu::weak]] void Cdgerv2d(int context, int m, int n, double* a, int lda, int from_row, int from_column);
 void Cdgebs2d(int context, const char* scope, const char* topology, int m, int n, double* a, int lda);
 void Cdgebr2d(int context, const char* scope, const char* topology, int m, int n, double* a, int lda,
               int from_row, int from_column);
