@@ -31,3 +31,12 @@ And for 6e500fdc, after one run each to warm up:
 | one more load case | 2.5, 2.4, 2.4 | 2.3, 2.5, 2.2 |
 
 The acknowledgement comes 3 s later, presumably because it now waits for the cache's parity. That fix was not timed alone.
+
+And for f94ff8bf, likewise:
+
+| seconds | 6eb1987f | f94ff8bf |
+|---|---|---|
+| to the answer | 8.9, 8.9, 9.2 | 9.4, 8.9, 8.8 |
+| to the acknowledgement | 9.9, 10.0, 10.3 | 13.6, 13.0, 12.9 |
+| one more load case | 2.4, 2.4, 2.4 | 2.7, 2.5, 2.4 |
+| the host's CPU, for the whole run | 268, 283, 281 | 342, 337, 343 |
