@@ -18,3 +18,5 @@ A solved job's record has a copy, and so has its tombstone, from which rebuilt v
 - No live worker has the first kind of processor. Take a program that calls `sin`, whose last bit differs on the new kind, and one that adds 0.1% to a row there. A checksum shows of both only that they differ, so a refusal would end every sound model's load cases at a change of hardware.
   Telling them apart takes the old entries or sums of them, and a tolerance, which a smaller change would pass. An expected failure shows it.
 - An earlier release has kept no digest. The first solve after the upgrade makes one.
+
+An independent check noted that the digest which a96f1fc7 kept in `detail` is not read. That commit was never released, so no stored job has one.

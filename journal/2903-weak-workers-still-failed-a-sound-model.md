@@ -18,3 +18,5 @@
 **Left.** It is a sample: if all four that the trial asks are slow, though most others are not, the job fails at its commit. An expected failure shows it.
 
 An independent check found one more case. A fault during compression names no part, so the slow worker is asked for part 0, manages it, and counts as unexplained. Two such workers still fail the job. Another expected failure shows it. The report would have to name the rows and columns that ran out of time.
+
+Workers of an earlier release publish no limit, and so rank lowest. During a rolling upgrade, small upgraded workers can therefore still fail a model, as any small worker could before 2604. That was left.
