@@ -14,7 +14,7 @@ SOLVED, FAILED = "0 factors", "-1000 same"
 
 
 def outcomes(cluster: Cluster, scratch: Path, *words: int) -> list[str]:
-    done = run(scratch, f"mpicc.mpich -O1 -rdynamic {CALLERS}/short_of_memory.c {RELINKED}"
+    done = run(scratch, f"mpicc.mpich -O1 -rdynamic {CALLERS}/copy_just_fits.c {RELINKED}"
                         " -lfarsolve_scalapack -lscalapack-mpich;"
                         f"mpiexec.mpich -n 2 ./a.out {' '.join(map(str, words))}",
                FARSOLVE_CONFIG=new_user(cluster, max_stored_gb=0.001).config, OPENBLAS_NUM_THREADS=1,
