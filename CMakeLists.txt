@@ -17,7 +17,8 @@ add_subdirectory(proto)
 add_layer(src/core FOLDERS . api runtime disk
           USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
                tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads PkgConfig::systemd)
-add_layer(src/numeric FOLDERS . kernels kernels/simd lu refinement low_rank/compression low_rank/ordering
+add_layer(src/numeric FOLDERS . kernels kernels/simd lu system gate refinement verdict
+          low_rank/compression low_rank/ordering
           low_rank/fine low_rank/cross low_rank/skeleton low_rank
           USES core PkgConfig::openblas PkgConfig::lapacke ${metis})
 # What a replay repeats must round alike on every CPU, so the compiler may not fuse operations as it sees fit.
@@ -25,7 +26,7 @@ set_source_files_properties(
   src/numeric/kernels/simd/avx2_kernels.cpp src/numeric/kernels/simd/avx512_kernels.cpp
   src/numeric/kernels/elimination.cpp src/numeric/kernels/complex_kernels.cpp
   src/numeric/low_rank/skeleton/sketch.cpp src/numeric/low_rank/compression/packed_products.cpp
-  src/numeric/low_rank/compression/packing.cpp src/numeric/refinement/doubled_products.cpp
+  src/numeric/low_rank/compression/packing.cpp src/numeric/system/doubled_products.cpp
   src/numeric/low_rank/fine/digits.cpp src/numeric/low_rank/fine/sketch.cpp
   src/numeric/low_rank/fine/interpolation.cpp src/numeric/low_rank/fine/cross_approximation.cpp
   src/numeric/low_rank/cross/survey.cpp

@@ -1,6 +1,6 @@
 #include "bench/numeric/commands.hpp"
 #include "examples/example.hpp"
-#include "numeric/refinement/local_system.hpp"
+#include "numeric/verdict/local_system.hpp"
 
 namespace farsolve::bench {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "core/units.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
-#include "numeric/refinement/answer.hpp"
+#include "numeric/verdict/answer.hpp"
 
 namespace farsolve::bench {
 

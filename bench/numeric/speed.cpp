@@ -7,7 +7,7 @@
 #include "bench/numeric/timing.hpp"
 #include "numeric/kernels/kernel_choice.hpp"
 #include "numeric/kernels/split_product.hpp"
-#include "numeric/refinement/answer.hpp"
+#include "numeric/verdict/answer.hpp"
 
 namespace farsolve::bench {
 namespace {

@@ -9,9 +9,9 @@
 #include "clients/stand_in/team_matrix.hpp"
 #include "core/memory_limit.hpp"
 #include "numeric/last_digits.hpp"
-#include "numeric/refinement/answer.hpp"
-#include "numeric/refinement/forward_error.hpp"
-#include "numeric/refinement/noise_lines.hpp"
+#include "numeric/verdict/answer.hpp"
+#include "numeric/verdict/forward_error.hpp"
+#include "numeric/verdict/noise_lines.hpp"
 
 namespace farsolve::stand_in {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "clients/stand_in/local_verdict.hpp"
 #include "clients/stand_in/piece_product.hpp"
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 namespace farsolve::stand_in {
 

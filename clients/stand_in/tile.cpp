@@ -3,7 +3,7 @@
 
 #include <bit>
 
-#include "numeric/refinement/summation.hpp"
+#include "numeric/system/summation.hpp"
 
 namespace farsolve::stand_in {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "core/api/parts.hpp"
 #include "core/validation.hpp"
-#include "numeric/refinement/wide_products.hpp"
+#include "numeric/system/wide_products.hpp"
 
 namespace farsolve::matrix {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "core/runtime/fiber.hpp"
 #include "matrix/sources/source.hpp"
-#include "numeric/refinement/products.hpp"
+#include "numeric/system/products.hpp"
 
 namespace farsolve::matrix {
 

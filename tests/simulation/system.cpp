@@ -5,7 +5,7 @@
 #include <array>
 
 #include "core/api/parts.hpp"
-#include "numeric/refinement/local_system.hpp"
+#include "numeric/verdict/local_system.hpp"
 
 namespace farsolve::simulation {
 namespace {

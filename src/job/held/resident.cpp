@@ -9,10 +9,10 @@
 #include "job/protocol/guests.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "matrix/patches/chain.hpp"
-#include "numeric/refinement/adjoint_products.hpp"
-#include "numeric/refinement/doubled_products.hpp"
-#include "numeric/refinement/local_system.hpp"
 #include "numeric/stated_scaling.hpp"
+#include "numeric/system/adjoint_products.hpp"
+#include "numeric/system/doubled_products.hpp"
+#include "numeric/verdict/local_system.hpp"
 
 namespace farsolve::job {
 namespace {

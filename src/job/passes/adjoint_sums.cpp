@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "core/validation.hpp"
-#include "numeric/refinement/adjoint_products.hpp"
+#include "numeric/system/adjoint_products.hpp"
 
 namespace farsolve::job {
 namespace {

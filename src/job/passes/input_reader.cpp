@@ -9,8 +9,8 @@
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/low_rank/ordering/neighbours.hpp"
 #include "numeric/low_rank/panel.hpp"
-#include "numeric/refinement/adjoint_products.hpp"
-#include "numeric/refinement/doubled_products.hpp"
+#include "numeric/system/adjoint_products.hpp"
+#include "numeric/system/doubled_products.hpp"
 #include "numeric/transposed_scaling.hpp"
 
 namespace farsolve::job {

@@ -9,7 +9,7 @@
 #include "job/protocol/packed_products.hpp"
 #include "job/protocol/services.hpp"
 #include "matrix/shared_scan.hpp"
-#include "numeric/refinement/answer.hpp"
+#include "numeric/verdict/answer.hpp"
 
 namespace farsolve::job {
 

@@ -1,6 +1,6 @@
 #include "job/protocol/attempt_failure.hpp"
 
-#include "numeric/refinement/answer.hpp"
+#include "numeric/verdict/answer.hpp"
 
 namespace farsolve::job {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "core/runtime/fiber.hpp"
 #include "job/protocol/wire.hpp"
-#include "numeric/refinement/answer.hpp"
 #include "numeric/refinement/transposed_system.hpp"
+#include "numeric/verdict/answer.hpp"
 
 // Some of a job's right-hand sides, which one worker refines together.
 namespace farsolve::job {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "numeric/kernels/kernels.hpp"
-#include "numeric/refinement/products.hpp"
+#include "numeric/system/products.hpp"
 
 // Products as they are sent: the signed sums, and then the absolute sums and the remainders, if there are
 // any.

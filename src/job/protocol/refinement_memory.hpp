@@ -4,7 +4,7 @@
 
 #include "core/runtime/fiber.hpp"
 #include "farsolve/job.pb.h"
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 // What refinement takes of a coordinator's memory, however many right-hand sides and jobs it has.
 namespace farsolve::job {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "farsolve/job.pb.h"
-#include "numeric/refinement/entry_errors.hpp"
+#include "numeric/system/entry_errors.hpp"
 #include "store/store.hpp"
 
 // What the user has said of a job's numbers.

@@ -2,8 +2,8 @@
 
 #include "numeric/low_rank/cross/cross_strip.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
-#include "numeric/refinement/adjoint_products.hpp"
-#include "numeric/refinement/doubled_products.hpp"
+#include "numeric/system/adjoint_products.hpp"
+#include "numeric/system/doubled_products.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {

@@ -4,7 +4,7 @@
 #include "numeric/low_rank/fine/local_copy.hpp"
 #include "numeric/low_rank/ordering/analysis.hpp"
 #include "numeric/low_rank/tiled_lu.hpp"
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 #include "numeric/transposed_scaling.hpp"
 
 namespace farsolve::numeric::low_rank {

@@ -1,7 +1,7 @@
 #include "numeric/low_rank/signs.hpp"
 
 #include "numeric/refinement/determinant.hpp"
-#include "numeric/refinement/local_system.hpp"
+#include "numeric/verdict/local_system.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 namespace farsolve::numeric {
 

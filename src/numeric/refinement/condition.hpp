@@ -1,6 +1,6 @@
 #pragma once
 
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 namespace farsolve::numeric {
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "numeric/refinement/deflation.hpp"
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 namespace farsolve::numeric {
 

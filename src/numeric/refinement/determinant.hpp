@@ -1,6 +1,6 @@
 #pragma once
 
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 // The sign of a real matrix's determinant. Scaling by powers of two does not change it.
 namespace farsolve::numeric {

@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "numeric/gate/gate.hpp"
 #include "numeric/refinement/corrector.hpp"
-#include "numeric/refinement/gate.hpp"
 
 namespace farsolve::numeric {
 

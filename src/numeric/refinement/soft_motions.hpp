@@ -1,6 +1,6 @@
 #pragma once
 
-#include "numeric/refinement/gate.hpp"
+#include "numeric/gate/gate.hpp"
 
 namespace farsolve::numeric {
 

@@ -5,7 +5,7 @@
 #include "control/etcd/keys.hpp"
 #include "farsolve/control.pb.h"
 #include "job/passes/input.hpp"
-#include "numeric/refinement/local_system.hpp"
+#include "numeric/verdict/local_system.hpp"
 #include "tests/simulation/auditors/special_scales.hpp"
 #include "tests/simulation/expect.hpp"
 

@@ -7,8 +7,8 @@
 #include "job/passes/input.hpp"
 #include "job/protocol/packed_products.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
-#include "numeric/refinement/doubled_products.hpp"
-#include "numeric/refinement/local_system.hpp"
+#include "numeric/system/doubled_products.hpp"
+#include "numeric/verdict/local_system.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "job/coordinator/epoch/held_system.hpp"
-#include "numeric/refinement/local_system.hpp"
+#include "numeric/verdict/local_system.hpp"
 #include "tests/models/tabulated.hpp"
 #include "tests/unit/node/cluster.hpp"
 

@@ -4,7 +4,7 @@
 
 #include "examples/complex_formula.hpp"
 #include "examples/example.hpp"
-#include "numeric/refinement/local_system.hpp"
+#include "numeric/verdict/local_system.hpp"
 #include "tests/unit/numeric/matrices.hpp"
 
 namespace farsolve::numeric {

@@ -5,8 +5,8 @@
 #include <numeric>
 
 #include "farsolve/numeric.pb.h"
-#include "numeric/refinement/products.hpp"
-#include "numeric/refinement/wide_products.hpp"
+#include "numeric/system/products.hpp"
+#include "numeric/system/wide_products.hpp"
 #include "tests/unit/numeric/matrices.hpp"
 
 namespace farsolve::numeric {

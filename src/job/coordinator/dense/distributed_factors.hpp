@@ -2,7 +2,7 @@
 
 #include "job/passes/distributed_matrix.hpp"
 #include "lu/dense/triangular/bands.hpp"
-#include "numeric/refinement/answer.hpp"
+#include "numeric/verdict/answer.hpp"
 
 namespace farsolve::job {
 

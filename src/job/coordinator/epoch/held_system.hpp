@@ -3,8 +3,8 @@
 #include "farsolve/held.pb.h"
 #include "job/protocol/services.hpp"
 #include "job/protocol/wire.hpp"
-#include "numeric/refinement/answer.hpp"
 #include "numeric/transposed_scaling.hpp"
+#include "numeric/verdict/answer.hpp"
 
 namespace farsolve::job {
 

@@ -6,7 +6,7 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 // Several searches with one system. Its calls cost little more for many columns than for one, and no column
 // of a reply depends on another, so calls that come together are made as one.

@@ -7,7 +7,7 @@
 
 #include "core/digest.hpp"
 #include "job/protocol/services.hpp"
-#include "numeric/refinement/answer.hpp"
+#include "numeric/verdict/answer.hpp"
 
 namespace farsolve::job {
 

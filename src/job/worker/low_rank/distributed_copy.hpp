@@ -3,7 +3,7 @@
 #include "job/protocol/fine_layout.hpp"
 #include "job/protocol/peers.hpp"
 #include "numeric/low_rank/fine/patch.hpp"
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 namespace farsolve::job::low_rank {
 

@@ -2,7 +2,7 @@
 
 #include "job/protocol/rounds_wire.hpp"
 #include "lu/skeleton/sweeps.hpp"
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 namespace farsolve::job::low_rank {
 

@@ -2,7 +2,7 @@
 
 #include "farsolve/helpers.pb.h"
 #include "job/passes/distributed_matrix.hpp"
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 namespace farsolve::job::low_rank {
 

@@ -4,7 +4,7 @@
 
 #include "numeric/low_rank/fine/patch.hpp"
 #include "numeric/low_rank/fine/strip.hpp"
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 // Compression in one process. The workers of a cluster compute the same bits.
 namespace farsolve::numeric::low_rank {

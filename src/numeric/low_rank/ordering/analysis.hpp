@@ -3,7 +3,7 @@
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/low_rank/ordering/tiling.hpp"
 #include "numeric/low_rank/ordering/untying.hpp"
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 namespace farsolve::numeric::low_rank {
 

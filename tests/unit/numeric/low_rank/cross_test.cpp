@@ -3,7 +3,7 @@
 #include "examples/models/designs.hpp"
 #include "numeric/low_rank/cross/cross_strip.hpp"
 #include "numeric/low_rank/reference.hpp"
-#include "numeric/refinement/answer.hpp"
+#include "numeric/verdict/answer.hpp"
 #include "tests/unit/numeric/kernels/kernel_matrices.hpp"
 
 namespace farsolve::numeric::low_rank {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "numeric/refinement/gate.hpp"
+#include "numeric/gate/gate.hpp"
 #include "tests/unit/numeric/problem.hpp"
 
 namespace farsolve::numeric {

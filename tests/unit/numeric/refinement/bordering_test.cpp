@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "numeric/refinement/local_system.hpp"
 #include "numeric/refinement/refinement.hpp"
+#include "numeric/verdict/local_system.hpp"
 
 namespace farsolve::numeric {
 namespace {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "examples/complex_formula.hpp"
+#include "numeric/gate/gate.hpp"
 #include "numeric/refinement/condition.hpp"
-#include "numeric/refinement/gate.hpp"
 #include "tests/unit/numeric/problem.hpp"
 
 namespace farsolve::numeric {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "numeric/refinement/gate.hpp"
+#include "numeric/gate/gate.hpp"
 #include "tests/unit/numeric/problem.hpp"
 
 namespace farsolve::numeric {

@@ -3,9 +3,9 @@
 #include <numeric>
 
 #include "numeric/low_rank/reference.hpp"
-#include "numeric/refinement/adjoint_products.hpp"
 #include "numeric/refinement/transposed_system.hpp"
 #include "numeric/stated_scaling.hpp"
+#include "numeric/system/adjoint_products.hpp"
 #include "tests/unit/numeric/refinement/rough_system.hpp"
 
 // What a job does with a system, in one process.

@@ -1,5 +1,5 @@
 // Rows and columns of rounding noise, and those that are only in small units.
-#include "numeric/refinement/noise_lines.hpp"
+#include "numeric/verdict/noise_lines.hpp"
 
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>

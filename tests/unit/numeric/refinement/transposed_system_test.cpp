@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "numeric/refinement/adjoint_products.hpp"
+#include "numeric/system/adjoint_products.hpp"
 #include "numeric/transposed_scaling.hpp"
 #include "tests/unit/numeric/problem.hpp"
 

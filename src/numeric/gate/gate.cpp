@@ -1,4 +1,4 @@
-#include "numeric/refinement/gate.hpp"
+#include "numeric/gate/gate.hpp"
 
 namespace farsolve::numeric {
 namespace {

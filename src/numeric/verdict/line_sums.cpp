@@ -1,4 +1,4 @@
-#include "numeric/refinement/line_sums.hpp"
+#include "numeric/verdict/line_sums.hpp"
 
 #include <map>
 #include <optional>

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "numeric/refinement/gate.hpp"
+#include "numeric/gate/gate.hpp"
 
 namespace farsolve::numeric {
 

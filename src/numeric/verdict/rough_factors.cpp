@@ -1,8 +1,8 @@
 // Rough factors are those of a matrix far from S, so only products with S itself say anything about it.
-#include "numeric/refinement/rough_factors.hpp"
+#include "numeric/verdict/rough_factors.hpp"
 
 #include "core/probe.hpp"
-#include "numeric/refinement/null_vector.hpp"
+#include "numeric/verdict/null_vector.hpp"
 
 namespace farsolve::numeric {
 namespace {

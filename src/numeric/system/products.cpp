@@ -1,4 +1,4 @@
-#include "numeric/refinement/products.hpp"
+#include "numeric/system/products.hpp"
 
 #include <cstring>
 #include <functional>
@@ -6,7 +6,7 @@
 
 #include "core/vectorize.hpp"
 #include "numeric/kernels/own_kernels.hpp"
-#include "numeric/refinement/wide_products.hpp"
+#include "numeric/system/wide_products.hpp"
 
 namespace farsolve::numeric {
 namespace {

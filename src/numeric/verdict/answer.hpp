@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "numeric/refinement/remote_system.hpp"
+#include "numeric/system/remote_system.hpp"
 
 namespace farsolve::numeric {
 

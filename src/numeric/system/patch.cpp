@@ -1,4 +1,4 @@
-#include "numeric/refinement/patch.hpp"
+#include "numeric/system/patch.hpp"
 
 #include "core/vectorize.hpp"
 

@@ -1,4 +1,4 @@
-#include "numeric/refinement/noise_lines.hpp"
+#include "numeric/verdict/noise_lines.hpp"
 
 #include <map>
 

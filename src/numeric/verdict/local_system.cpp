@@ -1,9 +1,9 @@
-#include "numeric/refinement/local_system.hpp"
+#include "numeric/verdict/local_system.hpp"
 
 #include <memory>
 #include <numeric>
 
-#include "numeric/refinement/doubled_products.hpp"
+#include "numeric/system/doubled_products.hpp"
 
 namespace farsolve::numeric {
 

@@ -1,17 +1,17 @@
 // The verdict on a set of factors: is the model held, does each x pass the gate, and is it determined?
-#include "numeric/refinement/answer.hpp"
+#include "numeric/verdict/answer.hpp"
 
 #include <fmt/ranges.h>
 
 #include "core/probe.hpp"
 #include "numeric/refinement/condition.hpp"
-#include "numeric/refinement/forward_error.hpp"
-#include "numeric/refinement/noise_lines.hpp"
-#include "numeric/refinement/null_vector.hpp"
 #include "numeric/refinement/refinement.hpp"
-#include "numeric/refinement/rough_factors.hpp"
-#include "numeric/refinement/rounded_body.hpp"
-#include "numeric/refinement/rounded_loads.hpp"
+#include "numeric/verdict/forward_error.hpp"
+#include "numeric/verdict/noise_lines.hpp"
+#include "numeric/verdict/null_vector.hpp"
+#include "numeric/verdict/rough_factors.hpp"
+#include "numeric/verdict/rounded_body.hpp"
+#include "numeric/verdict/rounded_loads.hpp"
 
 namespace farsolve::numeric {
 namespace {

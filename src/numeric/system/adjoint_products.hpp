@@ -1,6 +1,6 @@
 #pragma once
 
-#include "numeric/refinement/products.hpp"
+#include "numeric/system/products.hpp"
 
 namespace farsolve::numeric {
 

@@ -1,9 +1,9 @@
 // Dot2 of Ogita, Rump and Oishi (SIAM J. Sci. Comput. 26, 2005). The compiler must not fuse its operations.
-#include "numeric/refinement/doubled_products.hpp"
+#include "numeric/system/doubled_products.hpp"
 
 #include "numeric/kernels/blas.hpp"
-#include "numeric/refinement/patch.hpp"
-#include "numeric/refinement/summation.hpp"
+#include "numeric/system/patch.hpp"
+#include "numeric/system/summation.hpp"
 
 namespace farsolve::numeric {
 namespace {

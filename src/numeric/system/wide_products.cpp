@@ -1,6 +1,6 @@
 // A run of the rows is scaled and turned, so that a register holds one entry of several rows. Every sum then
 // goes along its row in order, whatever is multiplied beside it and whatever the CPU.
-#include "numeric/refinement/wide_products.hpp"
+#include "numeric/system/wide_products.hpp"
 
 #include "core/vectorize.hpp"
 #include "numeric/kernels/own_kernels.hpp"

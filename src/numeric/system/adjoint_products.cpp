@@ -1,9 +1,9 @@
-#include "numeric/refinement/adjoint_products.hpp"
+#include "numeric/system/adjoint_products.hpp"
 
 #include "numeric/kernels/blas.hpp"
-#include "numeric/refinement/doubled_products.hpp"
-#include "numeric/refinement/patch.hpp"
-#include "numeric/refinement/summation.hpp"
+#include "numeric/system/doubled_products.hpp"
+#include "numeric/system/patch.hpp"
+#include "numeric/system/summation.hpp"
 
 namespace farsolve::numeric {
 

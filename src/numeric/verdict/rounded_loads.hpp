@@ -1,6 +1,6 @@
 #pragma once
 
-#include "numeric/refinement/forward_error.hpp"
+#include "numeric/verdict/forward_error.hpp"
 
 // Loads that were rounded and then saved as float64 show that only in their digits, and exact ones can be as
 // short. So they are judged by what such rounding typically does to x, and not by the worst that it can do.

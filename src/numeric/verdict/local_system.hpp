@@ -1,7 +1,7 @@
 #pragma once
 
 #include "numeric/lu/reference.hpp"
-#include "numeric/refinement/answer.hpp"
+#include "numeric/verdict/answer.hpp"
 
 namespace farsolve::numeric {
 

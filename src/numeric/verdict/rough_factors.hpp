@@ -1,8 +1,8 @@
 #pragma once
 
-#include "numeric/refinement/answer.hpp"
 #include "numeric/refinement/condition.hpp"
 #include "numeric/refinement/refinement.hpp"
+#include "numeric/verdict/answer.hpp"
 
 namespace farsolve::numeric {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "numeric/refinement/products.hpp"
+#include "numeric/system/products.hpp"
 
 // Products with twice the digits of FP64, for residuals that are smaller than the rounding of their terms.
 namespace farsolve::numeric {

@@ -7,10 +7,10 @@
 // - What errors in the entries can do: Skeel's |S⁻¹|·g, with g = e·(|S||y| + |c|). The load is g with the
 // signs of
 //   the row of S⁻¹ that feels it most.
-#include "numeric/refinement/forward_error.hpp"
+#include "numeric/verdict/forward_error.hpp"
 
 #include "core/probe.hpp"
-#include "numeric/refinement/null_vector.hpp"
+#include "numeric/verdict/null_vector.hpp"
 
 namespace farsolve::numeric {
 namespace {

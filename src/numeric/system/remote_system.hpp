@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "numeric/kernels/kernels.hpp"
-#include "numeric/refinement/entry_errors.hpp"
-#include "numeric/refinement/products.hpp"
+#include "numeric/system/entry_errors.hpp"
+#include "numeric/system/products.hpp"
 
 namespace farsolve::numeric {
 

@@ -1,4 +1,4 @@
-#include "numeric/refinement/rounded_loads.hpp"
+#include "numeric/verdict/rounded_loads.hpp"
 
 #include <charconv>
 #include <set>
@@ -8,7 +8,7 @@
 #include "numeric/common_factor.hpp"
 #include "numeric/former_singles.hpp"
 #include "numeric/last_digits.hpp"
-#include "numeric/refinement/null_vector.hpp"
+#include "numeric/verdict/null_vector.hpp"
 
 namespace farsolve::numeric {
 namespace {

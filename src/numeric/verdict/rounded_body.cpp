@@ -1,4 +1,4 @@
-#include "numeric/refinement/rounded_body.hpp"
+#include "numeric/verdict/rounded_body.hpp"
 
 #include <map>
 #include <numeric>
@@ -6,11 +6,11 @@
 
 #include "core/median.hpp"
 #include "numeric/common_factor.hpp"
-#include "numeric/refinement/forward_error.hpp"
-#include "numeric/refinement/line_sums.hpp"
-#include "numeric/refinement/near_misses.hpp"
-#include "numeric/refinement/null_vector.hpp"
 #include "numeric/refinement/soft_motions.hpp"
+#include "numeric/verdict/forward_error.hpp"
+#include "numeric/verdict/line_sums.hpp"
+#include "numeric/verdict/near_misses.hpp"
+#include "numeric/verdict/null_vector.hpp"
 
 namespace farsolve::numeric {
 namespace {

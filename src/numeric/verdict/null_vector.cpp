@@ -1,4 +1,4 @@
-#include "numeric/refinement/null_vector.hpp"
+#include "numeric/verdict/null_vector.hpp"
 
 #include <fmt/ranges.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "numeric/refinement/gate.hpp"
+#include "numeric/gate/gate.hpp"
 
 // A row or column that should be all zeros may hold what rounding has left, as of cos 90°. Scaling takes that
 // for a unit, and a singular matrix for a sound one. No test can tell the two apart, so the line counts as

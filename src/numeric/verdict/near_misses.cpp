@@ -1,4 +1,4 @@
-#include "numeric/refinement/near_misses.hpp"
+#include "numeric/verdict/near_misses.hpp"
 
 namespace farsolve::numeric {
 namespace {
