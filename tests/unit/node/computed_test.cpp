@@ -67,6 +67,14 @@ class Computed : public testing::Test {
     restart_workers();
   }
 
+  // The new ones give another matrix.
+  void renew_all_processors_but(const std::set<std::string>& kept) {
+    for (auto& [name, launcher] : launchers) {
+      if (!kept.contains(name)) launcher.kind = 2, change_a_row(name);
+    }
+    restart_workers();
+  }
+
   void submit_and_cancel() {
     cluster.world.conditions().work_time = Seconds(0.7);
     submit().value();
@@ -341,30 +349,46 @@ TEST_F(Computed, CachedRowsDoNotHideAnUnsteadyOneFromTheJobOrItsLoadCase) {
   });
 }
 
-TEST_F(Computed, ALoadCaseIsSolvedOnNewProcessorsThatRoundOtherwise) {
+TEST_F(Computed, ALoadCaseIsSolvedOnNewProcessorsThatGiveTheSameBits) {
   cluster.run([&] {
     submit().value(), expect_solved();
-    for (auto& [name, launcher] : launchers) {
-      launcher.kind = 2;
-      on_row(name, kUnsampledRow, [](double& entry) { entry = std::nextafter(entry, 9); });
-    }
+    for (auto& [name, launcher] : launchers) launcher.kind = 2;
     restart_workers();
     submit_load_case("case"), expect_solved("case");
   });
 }
 
-// No checksum tells that from a program that rounds otherwise there.
-TEST_F(Computed, IsExpectedToFailToNoticeARowThatChangesWithAllProcessors) {
-  pb::JobState state{};
+TEST_F(Computed, ALoadCaseIsRefusedIfARowChangesWithAllProcessors) {
   cluster.run([&] {
     submit().value(), expect_solved();
     for (auto& [name, launcher] : launchers) launcher.kind = 2;
     change_a_row_everywhere();
     submit_load_case("case");
-    state = ending("case").state();
+    EXPECT_EQ(ending("case").state(), pb::FAILED);
+    EXPECT_THAT(ending("case").reason(), HasSubstr("Submit the model again"));
   });
-  EXPECT_EQ(state, pb::SOLVED);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, pb::FAILED), "state");
+}
+
+TEST_F(Computed, ALoadCaseGoesToTheFewProcessorsThatStillGiveItsMatrix) {
+  cluster.run([&] {
+    submit().value(), expect_solved();
+    renew_all_processors_but({"c2", "d2"});
+    submit_load_case("case"), expect_solved("case");
+  });
+}
+
+TEST_F(Computed, ALoadCaseWaitsForTheProcessorsThatGiveItsMatrix) {
+  cluster.run([&] {
+    submit().value(), expect_solved();
+    renew_all_processors_but({"d2"});
+    cluster.world.node("d2").crash();
+    submit_load_case("case");
+    const auto look = [&](Worker& w) { return w.jobs().status("case", Seconds(3)); };
+    EXPECT_FALSE(
+        eventually([&] { return control::has_ended(cluster.at("a1", look)->job.state()); }, Seconds(120)));
+    cluster.world.node("d2").restart();
+    expect_solved("case");
+  });
 }
 
 TEST_F(Computed, AChangedRowIsNoticedThoughTheSolvedJobIsDeleted) {

@@ -78,11 +78,28 @@ void ModelReferee::compare_with_precedent(const pb::Job& job) {
     precedent_ = control::settle_entries(services_.jobs.etcd(), own).value();
   }
   if (precedent_->digest() == *digest) return;
+  has_missed_precedent_ = true;
   std::vector<Member> alike = services_.directory.workers();
   std::erase_if(alike, [&](const Member& worker) {
-    return !worker.live || !is_fit(worker, job) || worker.processor != precedent_->processor();
+    return !is_fit(worker, job) || worker.processor != precedent_->processor();
   });
-  if (alike.empty()) return;  // a sound program may round otherwise on another processor
+  if (alike.empty()) {
+    // A checksum cannot tell another rounding from another matrix.
+    failure_ =
+        "the model's entries are not those with which this matrix was solved before, and the kind of "
+        "processor "
+        "that gave those is gone. Submit the model again, as a new job";
+    throw Failure({Code::unavailable, *failure_});
+  }
+  const std::string first = alike.front().name;
+  std::erase_if(alike, std::not_fn(&Member::live));
+  if (alike.empty()) {
+    throw Failure(
+        error(Code::unavailable,
+              "no live worker gives the entries with which this matrix was solved before. Start {}, "
+              "or submit the model again, as a new job",
+              first));
+  }
   // One worker with other bits must not fail the job, and shows here as a dispute.
   std::vector<Index> parts;
   for (const auto& [part, claim] : first_claims_) parts.push_back(part);

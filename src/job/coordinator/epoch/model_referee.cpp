@@ -216,7 +216,10 @@ bool ModelReferee::settle(const pb::Job& job, const Dispute& dispute) {
   }
   if (failure_) return false;
   std::map<std::uint64_t, Index> votes;
-  for (const auto& [worker, checksum] : answers) ++votes[checksum];
+  for (const auto& [worker, checksum] : answers) {
+    if (!has_missed_precedent_ || processor_of(worker) == precedent_->processor()) ++votes[checksum];
+  }
+  if (votes.empty()) return false;
   const auto commonest = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
   for (const auto& [worker, checksum] : answers) {
     if (checksum != commonest->first) odd_.insert(worker);

@@ -74,6 +74,7 @@ class ModelReferee {
   const Services& services_;
   std::map<Index, Claim> first_claims_;  // by part
   std::optional<pb::ModelEntries> precedent_;
+  bool has_missed_precedent_ = false;  // so only its kind of processor votes in a dispute
   std::optional<Dispute> dispute_;
   std::optional<std::string> trouble_;  // that ends this epoch
   std::optional<std::string> failure_;
