@@ -260,9 +260,10 @@ Status Records::secure_shares(const std::string& id, const std::function<bool(co
   };
   const Status stored = members_.history().anchor(
       control::kJobs.key(id), [&](const control::Entry& entry) { return is_decided(job_in(entry)); }, put);
+  // The earlier record has the job's other shares and its pin. So it stays, unless the upload has expired.
   if (!stored && stored.error().code == Code::no_space && !former_reader.empty() &&
-      !members_.history().anchor(ended_share(id, former_reader, revision)))
-    std::ignore = capture([&] { erase_shares_before(bucket, revision, former_reader); });
+      !members_.history().anchor(ended_share(id, former_reader, revision)) && former_reader == kEveryReader)
+    std::ignore = capture([&] { erase_shares_before(bucket, revision, /*has_expired=*/true); });
   if (!stored) {
     secure_shares_later(id);
     return error(Code::unavailable, "the change is made, but cannot be put on record yet: {}",
@@ -306,21 +307,19 @@ void Records::erase_shares_of_expired(const std::string& id) {
   const auto counts = [](const StoredRecord& record) { return record.stamp.superseded_in() == 0; };
   if (std::ranges::none_of(read_records(store_, blocks), counts))
     return members_.history().anchor(ended_share(id, {}, revision)).value();
-  erase_shares_before(bucket, revision, kEveryReader);
+  erase_shares_before(bucket, revision, /*has_expired=*/true);
   throw Failure(error(Code::unavailable, "the shares of job {} are still being erased", id));
 }
 
 // Or a user could fill the disks by changing them again and again.
-void Records::erase_shares_before(const std::string& bucket, control::Revision revision,
-                                  const std::string& reader) {
+void Records::erase_shares_before(const std::string& bucket, control::Revision revision, bool has_expired) {
   std::vector<store::Holding> blocks = store_.inventory(bucket).value();
   std::erase_if(blocks, [](const store::Holding& block) { return block.id.index != kSharesIndex; });
   const control::Ballot generation = members_.generation();
   for (StoredRecord& record : read_records(store_, blocks)) {
-    if (!reader.empty() && reader != kEveryReader && !control::has_reader(record.job, reader)) continue;
     if (record.stamp.superseded_in() != 0 || control::Revision(record.stamp.revision()) >= revision) continue;
     // An import tells by it where its workers parted from the cluster.
-    if (reader.empty() && generation != 0 && record.stamp.generation() != generation)
+    if (!has_expired && generation != 0 && record.stamp.generation() != generation)
       std::ignore = keep_as_superseded(store_, record, generation);
     store_.erase(record.block.id);
   }

@@ -48,7 +48,8 @@ class Records {
   Status secure_listed();
 
   // Returns once the shares of a job that passes the test outlive the voters. If the disks are too full for
-  // that, the records that name `former_reader` are erased, so that none can bring that share back.
+  // that, it fails, but notes the end of `former_reader`'s share in the workers' standings while they have
+  // room.
   Status secure_shares(const std::string& id, const std::function<bool(const pb::Job&)>& is_decided,
                        const std::string& former_reader = {});
 
@@ -73,9 +74,8 @@ class Records {
   control::Founder::Restore restorer(std::vector<Conflict>* conflicts);
   void secure_shares_later(const std::string& id);
   void erase_shares_of_expired(const std::string& id);
-  // With a reader, only those that name it.
-  void erase_shares_before(const std::string& bucket, control::Revision revision,
-                           const std::string& reader = {});
+  // Only once a later record is stored, or the upload has expired.
+  void erase_shares_before(const std::string& bucket, control::Revision revision, bool has_expired = false);
 
   Rpc& rpc_;
   control::Membership& members_;

@@ -181,6 +181,29 @@ TEST_P(LostKnowledge, AnUnshareOnFullDisksEndsNoOtherShareAndNoPin) {
   });
 }
 
+// A worker's standing has room for sixteen. The next is not confirmed, so its owner must repeat it.
+TEST_P(LostKnowledge, TheSeventeenthUnshareOnFullDisksEndsNoOtherShareAndNoPin) {
+  cluster.run([&] {
+    solve("dam", 1, 3600), renew_pin("dam", kWeekS), share("dam", "ann");
+    const double until_s = listed("dam")->pin().until_s();
+    Names readers;
+    while (readers.size() < 17) share("dam", readers.emplace_back(fmt::format("reader{}", readers.size())));
+    const auto try_to = [&](const std::string& reader, bool shared) {
+      return cluster.once_at(via, [&](Worker& worker) { return worker.jobs().share("dam", reader, shared); })
+          .ok();
+    };
+    each(all, [](world::Node& node) { node.drive().set_taken_by_others(node.drive().space().total); });
+    for (int pages = 0; try_to(readers[0], pages % 2 == 1); ++pages) ASSERT_LT(pages, 100);
+    for (const std::string& reader : readers) ASSERT_FALSE(try_to(reader, false));
+    stop(all), cluster.etcd.roll_back(empty), start(all);
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("ann", readers.back()));
+    EXPECT_GE(listed("dam")->pin().until_s(), until_s);
+    each(all, [](world::Node& node) { node.drive().set_taken_by_others(0); });
+    share("dam", readers.back(), false), lose_the_voters();
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("ann"));
+  });
+}
+
 TEST_P(LostKnowledge, AUserIsRemovedForGoodOnFullDisks) {
   cluster.run([&] {
     for (const std::string& user : users) add_user(user, user + "'s").value();

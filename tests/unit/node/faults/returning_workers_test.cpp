@@ -274,25 +274,6 @@ TEST_P(ReturningWorkers, ResumeTheSharesOfAnUploadThatItsAdmittedSenderHasOpened
   });
 }
 
-// A known issue: a worker's standing has room for sixteen.
-TEST_P(ReturningWorkers, IsExpectedToFailToKnowTheReadersAfterSeventeenUnsharesOnFullDisks) {
-  cluster.run([&] {
-    solve("dam", 1), share("dam", "ann");
-    Names readers;
-    while (readers.size() < 17) share("dam", readers.emplace_back(fmt::format("reader{}", readers.size())));
-    const auto try_to = [&](const std::string& reader, bool shared) {
-      return cluster.once_at(via, [&](Worker& worker) { return worker.jobs().share("dam", reader, shared); })
-          .ok();
-    };
-    each(all, [](world::Node& node) { node.drive().set_taken_by_others(node.drive().space().total); });
-    for (int pages = 0; try_to("carl", pages % 2 == 0); ++pages) ASSERT_LT(pages, 100);
-    for (const std::string& reader : readers) try_to(reader, false);
-    stop(all), cluster.etcd.roll_back(empty), start(all);
-    const auto left = listed("dam")->shared_with();
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(left, ElementsAre("ann")), "left");
-  });
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, ReturningWorkers, testing::Range(1, 3));
 
 }  // namespace
