@@ -1,5 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
-project(farsolve VERSION 0.1.0 LANGUAGES C CXX)
+# The release's number stands once, where a Python package that is built by itself has it too.
+file(STRINGS clients/python/farsolve/VERSION version)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS clients/python/farsolve/VERSION)
+project(farsolve VERSION ${version} LANGUAGES C CXX)
 
 include(cmake/toolchain.cmake)
 if(FOR_PYTHON)
@@ -17,6 +20,7 @@ add_subdirectory(proto)
 add_layer(src/core FOLDERS . api runtime disk
           USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
                tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads PkgConfig::systemd)
+set_source_files_properties(src/core/release.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
 add_layer(src/numeric FOLDERS . kernels kernels/simd lu system gate refinement verdict
           low_rank/compression low_rank/ordering
           low_rank/fine low_rank/cross low_rank/skeleton low_rank
@@ -58,7 +62,6 @@ add_layer(src/job FOLDERS protocol group passes worker/session worker/dense work
 add_layer(src/diagnostics USES job)
 add_layer(src/node FOLDERS jobs uploads ingest worker http api/documents api/logs api .
           USES diagnostics net nlohmann_json::nlohmann_json PkgConfig::prometheus)
-set_source_files_properties(src/node/process.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
 include(cmake/embed.cmake)
 add_layer(src/client FOLDERS rows formats http . upload sweep held USES examples tls pacing nlohmann_json::nlohmann_json
           ALSO src/hdf5)  # for the protocol that it speaks with that program

@@ -6,7 +6,6 @@ namespace farsolve {
 namespace {
 
 constexpr std::string_view kTag = "\xf8\x7f";
-static_assert(kDataFormat < 128, "the number is a varint of one byte");
 
 }  // namespace
 
@@ -19,6 +18,7 @@ Error too_new(std::string_view what, Index format) {
 }
 
 std::string stamped(std::string_view record, Index format) {
+  require(format < 128, "the number is a varint of one byte");
   return std::string(kTag).append(1, char(format)).append(record);
 }
 

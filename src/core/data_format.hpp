@@ -4,19 +4,28 @@
 #include <string_view>
 
 #include "core/error.hpp"
+#include "core/release.hpp"
 #include "core/units.hpp"
 
-// One number versions all that nodes keep, on their disks and in etcd. See docs/contributing.md for when to
-// raise it.
+// One number versions all that nodes keep, on their disks and in etcd. A cluster has one *active* format,
+// which only `farsolve upgrade finish` raises. See docs/contributing.md for the rules.
 namespace farsolve {
 
-inline constexpr Index kDataFormat = 4;
+// That of all data that uses no Feature. A node may always write it.
+inline constexpr Index kPlainFormat = 4;
+
+// What an earlier release would misread or destroy, with the format that brought it. Ask
+// Directory::may_write() first, and stamp the records that use it with its format.
+enum class Feature : Index {
+  coded_matrices = 5,
+};
+constexpr Index format_of(Feature feature) { return Index(feature); }
 
 // Unavailable, since a node that has been upgraded can do what this one cannot.
 Error too_new(std::string_view what, Index format);
 
-// The record behind a stamp, which to protobuf is field 2047.
-std::string stamped(std::string_view record, Index format = kDataFormat);
+// The record behind a stamp, which to protobuf is field 2047. It names the oldest format that can read it.
+std::string stamped(std::string_view record, Index format = kPlainFormat);
 
 // A record without a stamp is of format 1.
 Index format_of_record(std::string_view bytes);

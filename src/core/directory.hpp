@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/data_format.hpp"
 #include "core/error.hpp"
 #include "core/troubles.hpp"
 #include "core/units.hpp"
@@ -28,6 +29,9 @@ struct Member {
   // Equal for workers that are expected to run a model's program alike. Zero if it can run none.
   std::uint64_t processor = 0;
   Bytes model_memory = 0;  // the most that it lets a model's process have
+  // As it last said, and the newest data format that this knows. Empty and zero before release 0.5.
+  std::string release = {};
+  Index newest_format = 0;
 };
 
 // The voters of a large cluster need most of a core each, and come first. A worker on that core would hold up
@@ -62,6 +66,10 @@ class Directory {
     static const Troubles none;
     return none;
   }
+  // The cluster's, or zero until this worker has learned it. It never falls. Other workers may learn of a
+  // rise a few seconds sooner or later, but all can read the new format by then.
+  virtual Index active_format() const { return kDataFormat; }
+  bool may_write(Feature feature) const { return active_format() >= format_of(feature); }
   // Returns once workers() lists everyone who had joined when it was called. Only this call waits.
   virtual Status refresh() const { return {}; }
   // The same, as if it had been called up to kRecent earlier.

@@ -262,7 +262,7 @@ void run_worker(const NodeConfig& config) {
 }  // namespace
 
 std::string release() {
-  return fmt::format("{} (protocol {}, data format {})", FARSOLVE_VERSION, net::ProtocolVersion().current,
+  return fmt::format("{} (protocol {}, data format {})", kRelease, net::ProtocolVersion().current,
                      kDataFormat);
 }
 

@@ -5,6 +5,8 @@
 The functions here use the cluster that $FARSOLVE_CONFIG names. A Client can name another.
 """
 
+from pathlib import Path as _Path
+
 from numpy.linalg import LinAlgError
 from scipy.linalg import LinAlgWarning
 
@@ -19,7 +21,7 @@ from .model import Model
 from .outcome import Outcome
 from .status import Attempt, MatrixStatus, Recovery, Status
 
-__version__ = "0.1.0"
+__version__ = _Path(__file__).with_name("VERSION").read_text().strip()
 
 __all__ = [
     "solve", "submit", "sweep", "attach", "estimate", "share_of_rows", "lu_factor", "lu_solve", "lu_attach",

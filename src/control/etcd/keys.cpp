@@ -10,9 +10,14 @@ namespace {
 // To protobuf it is field 2043, of eight bytes. It follows the stamp.
 constexpr std::string_view kChecksumTag = "\xd9\x7f";
 
-std::string checksum_field(std::string_view fields) {
-  const std::uint64_t sum = checksum(fields, kDataFormat);
+std::string checksum_field(std::string_view fields, Index format) {
+  const std::uint64_t sum = checksum(fields, format);
   return std::string(kChecksumTag).append(reinterpret_cast<const char*>(&sum), sizeof sum);
+}
+
+bool has_known_checksum(std::string_view value) {
+  const Index stamp = format_of_record(value);
+  return kPlainFormat <= stamp && stamp <= kDataFormat;
 }
 
 // A value, less its stamp.
@@ -32,32 +37,38 @@ Error unreadable(const Entry& entry) {
 
 }  // namespace
 
-std::string encode(const google::protobuf::Message& message) {
+std::string encode(const google::protobuf::Message& message, Index format) {
   const std::string bytes = message.SerializeAsString();
   const std::unique_ptr<google::protobuf::Message> copy(message.New());
-  if (parse_bounded(bytes, *copy)) return with_checksum(bytes);
+  if (parse_bounded(bytes, *copy)) return with_checksum(bytes, format);
   throw Failure(error(Code::invalid, "numbers must be at most {}, and text must be UTF-8", kLargestNumber));
 }
 
-// The checksum depends on the format. So one that holds under a later stamp, or other tags, shows damage to
+// The checksum depends on the format. So one that holds under another stamp, or other tags, shows damage to
 // those.
 bool is_damaged(const Entry& entry) {
-  const std::string head = stamped(kChecksumTag);
   const std::string_view value = entry.value;
-  if (value.size() < head.size() + sizeof(std::uint64_t)) return false;
-  const bool holds = checksum_field(value.substr(head.size() + sizeof(std::uint64_t)))
-                         .ends_with(value.substr(head.size(), sizeof(std::uint64_t)));
-  const Index format = std::min(format_of_record(value), kDataFormat);
-  return holds ? !value.starts_with(stamped(kChecksumTag, format)) : value.starts_with(head);
+  const std::size_t head = stamped(kChecksumTag).size();
+  if (value.size() < head + sizeof(std::uint64_t)) return false;
+  const Index stamp = format_of_record(value);
+  for (Index format = kPlainFormat; format <= kDataFormat; ++format) {
+    const bool holds = checksum_field(value.substr(head + sizeof(std::uint64_t)), format)
+                           .ends_with(value.substr(head, sizeof(std::uint64_t)));
+    if (holds)
+      return !value.starts_with(
+          stamped(kChecksumTag, format == kPlainFormat ? std::min(stamp, format) : format));
+  }
+  return has_known_checksum(value) && value.starts_with(stamped(kChecksumTag, stamp));
 }
 
-std::string with_checksum(std::string_view fields) { return stamped(checksum_field(fields).append(fields)); }
+std::string with_checksum(std::string_view fields, Index format) {
+  return stamped(checksum_field(fields, format).append(fields), format);
+}
 
 std::string_view without_checksum(const Entry& entry) {
   if (is_damaged(entry)) throw Failure(unreadable(entry));
   const auto sections = sections_of(entry.value);
-  return sections && format_of_record(entry.value) == kDataFormat ? sections->fields
-                                                                  : std::string_view(entry.value);
+  return sections && has_known_checksum(entry.value) ? sections->fields : std::string_view(entry.value);
 }
 
 void decode_into(google::protobuf::Message& message, const Entry& entry) {

@@ -33,6 +33,7 @@ inline constexpr Folder kBeats{"beat/"};            // pb::Heartbeat
 inline constexpr Folder kCharges{"charge/"};        // Charge, at OWNER/ID
 inline constexpr Folder kAdmitted{"admitted/"};     // empty; modified when a charge of the user rises
 inline constexpr Folder kExpiries{"expiry/"};       // of a voter's certificate: Unix time, in decimal
+inline constexpr Folder kReleases{"voter/runs/"};   // VoterRelease
 inline constexpr Folder kReceipts{"receipt/"};      // of each node's latest commit; see etcd_wire.hpp
 inline constexpr char kDamagedKey[] = "damaged";    // the voter that last took a turn to be replaced
 inline constexpr Folder kFences{"fence/"};          // empty; see fenced_etcd.hpp
@@ -65,7 +66,7 @@ inline std::string log_key(const std::string& job_id, Index sequence) {
 }
 
 // Throws Failure for what decode() would refuse: nobody could then read the entry, or even replace it.
-std::string encode(const google::protobuf::Message& message);
+std::string encode(const google::protobuf::Message& message, Index format = kPlainFormat);
 
 // An absent entry gives an empty message. Throws Failure.
 void decode_into(google::protobuf::Message& message, const Entry& entry);

@@ -338,8 +338,8 @@ void Generations::confirm_after_storing(const Fence& fence, Outcome roster) {
   anchored_at_ = {fence.ballot, version};
 }
 
-void Generations::gather_confirmations(const pb::ConfirmGeneration& request, const Roster& roster,
-                                       const Names& live) {
+Names Generations::gather_confirmations(const pb::ConfirmGeneration& request, const Roster& roster,
+                                        const Names& live) {
   const Electorate electorate(roster);
   Names loyal;
   std::size_t ended = 0;
@@ -357,6 +357,7 @@ void Generations::gather_confirmations(const pb::ConfirmGeneration& request, con
     return ended == live.size() || (2 * loyal.size() >= live.size() && electorate.check_can_confirm(loyal));
   });
   electorate.check_can_confirm(loyal).value();
+  return loyal;
 }
 
 void Generations::announce(Ballot generation) {

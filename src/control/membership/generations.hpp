@@ -46,6 +46,11 @@ class Generations {
   // Returns once every later generation will know of it, even if the disks are full.
   Status anchor(const pb::EndedShare& share);
 
+  // Shuts out the releases that do not know `format`, unless the registry has changed since that revision,
+  // and makes it the active one once every live worker has it on disk. Repeating it goes on from where it
+  // was.
+  Status raise_format(Index format, Revision registry);
+
   // Makes full members of the latecomers, once the earlier workers have saved a roster that has them.
   Status count_latecomers();
 
@@ -77,6 +82,7 @@ class Generations {
   // Workers that had been removed have founded the present generation without this member.
   bool is_left_out() const { return refused_by_ != 0 && is_left_out_; }
   bool disk_has_past() const { return disk_has_past_; }
+  Index active_format() const { return active_format_; }  // or 0
 
  private:
   Fence fence(bool may_wait);
@@ -85,8 +91,10 @@ class Generations {
   bool is_stranger_to(const pb::Root& root, const Roster& listed);
   void take_root(const pb::Root& root, const pb::Roster& roster);
   void note_roster(Revision at_least);
+  void note_format(Index least);
   void confirm_after_storing(const Fence& fence, Outcome roster);
-  void gather_confirmations(const pb::ConfirmGeneration& request, const Roster& roster, const Names& live);
+  // Returns those that have confirmed. It waits for all only if the request has a format.
+  Names gather_confirmations(const pb::ConfirmGeneration& request, const Roster& roster, const Names& live);
   void confirm(const pb::ConfirmGeneration& request);
   void promise(const pb::Promise& request);
   void accept(const pb::AcceptRoot& request);
@@ -105,6 +113,7 @@ class Generations {
   ClusterId cluster_ = 0;
   Revision seen_at_ = 0;
   bool is_founded_ = false;
+  Index least_format_ = 0, active_format_ = 0;
   ClusterId told_of_roster_ = 0;
   bool disk_has_past_ = false;
   Ballot refused_by_ = 0;
@@ -119,6 +128,8 @@ class Generations {
 // The entry at kGenerationKey. One that cannot be read is an empty one. Throws Failure if its format is too
 // new.
 pb::Generation generation_in(const Entry& entry);
+// The inverse, with the stamp that shuts earlier releases out.
+std::string encode_generation(const pb::Generation& generation);
 inline bool is_founded_on(ClusterId cluster, const pb::Generation& generation) {
   return generation.founded() && generation.cluster() == cluster;
 }

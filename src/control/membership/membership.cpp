@@ -95,6 +95,7 @@ const Member& Membership::self() const { return state_->self; }
 const std::vector<std::string>& Membership::sites() const { return state_->sites; }
 const Troubles& Membership::troubles() const { return state_->troubles; }
 void Membership::set_troubles(const Troubles& troubles) { state_->troubles = troubles; }
+Index Membership::active_format() const { return state_->history.active_format(); }
 Ballot Membership::generation() const { return state_->history.current(); }
 bool Membership::is_coordinator() const {
   const Quorum latest = quorum();

@@ -31,6 +31,7 @@ class Membership final : public Directory {
   std::vector<Member> workers() const override;
   const std::vector<std::string>& sites() const override;
   const Troubles& troubles() const override;
+  Index active_format() const override;
   // While its site flaps, this worker stays listed as down, if the others are enough.
   void set_troubles(const Troubles& troubles);
   Status refresh() const override;

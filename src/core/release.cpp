@@ -1,0 +1,8 @@
+#include "core/release.hpp"
+
+namespace farsolve {
+
+const std::string_view kRelease = FARSOLVE_VERSION;
+const Index kDataFormat = 4;
+
+}  // namespace farsolve
