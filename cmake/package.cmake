@@ -1,6 +1,7 @@
 # The Debian package. See scripts/package.
 install(TARGETS farsolve farsolve-hdf5)
-install(FILES deploy/systemd/farsolve@.service deploy/systemd/farsolve.target DESTINATION /lib/systemd/system)
+install(FILES deploy/systemd/farsolve@.service deploy/systemd/farsolve.target deploy/systemd/farsolve-tcp-memory.service
+        DESTINATION /lib/systemd/system)
 install(FILES deploy/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME farsolve.conf)
 install(FILES deploy/systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-farsolve.conf)
 install(DIRECTORY docs/ DESTINATION share/doc/farsolve)
@@ -15,7 +16,7 @@ the systemd units that run nodes, and libraries for C, Fortran, LAPACK and ScaLA
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION math)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd (>= 252)")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd (>= 252), procps")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, etcd-client")  # only voters need them
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "iproute2, octave-dev")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst

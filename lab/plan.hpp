@@ -10,7 +10,8 @@ namespace farsolve::lab {
 
 // Five of eight voters then span three of four sites, with one to spare when a site is lost.
 inline constexpr int kVotersPerSite = 2;
-inline constexpr std::chrono::days kCertificateLife{3 * 365};
+// Safari refuses a server's certificate that holds for over 825 days, the backdated ones included.
+inline constexpr std::chrono::days kCertificateLife{810};
 inline constexpr char kAnyHost[] = "";  // of a former node whose machine has a new address
 
 // Gives nodes their names, ports, folders and certificates, and writes their configuration. Nodes may share

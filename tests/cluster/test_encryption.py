@@ -119,6 +119,13 @@ def test_an_expired_certificate_neither_gets_in_nor_starts_a_node(cluster: Clust
     assert port.admits(showing(cluster, tomllib.loads(renewed.read_text())["tls"], scratch))
 
 
+def test_a_certificate_is_short_enough_for_safari(scratch):
+    certificate = tomllib.loads(planned_worker(scratch, "127.0.0.1").read_text())["tls"]["certificate"]
+    dates = subprocess.check_output(["openssl", "x509", "-noout", "-dates"], input=certificate, text=True)
+    begin, end = (ssl.cert_time_to_seconds(line.partition("=")[2]) for line in dates.splitlines())
+    assert 2 * 365 < (end - begin) / 86400 <= 825
+
+
 def test_nodes_stop_when_their_certificates_expire_and_the_others_carry_on(
         new_cluster: NewCluster, example: Example, scratch: Path) -> None:
     cluster = new_cluster()

@@ -18,6 +18,7 @@ from common import BUILD_EXAMPLE, MPI_IN_MEMORY, Example
 from farsolve_lab import Cluster, Json, Running, program, wait_until
 
 UNIT = "lib/systemd/system/farsolve@.service"
+TCP_MEMORY = "farsolve-tcp-memory.service"
 NOBODY = 65534
 HOSTS = [f"127.250.{os.getpid() % 256}.{host}" for host in (1, 2, 3, 4)]
 
@@ -75,9 +76,20 @@ def test_systemd_finds_no_fault_with_the_units_and_little_exposure(package: Path
     unit = scratch / "farsolve@worker1.service"
     unit.write_text((package / UNIT).read_text().replace("=/usr/bin/", f"={package}/usr/bin/"))
     target = shutil.copy((package / UNIT).with_name("farsolve.target"), scratch)
-    assert "farsolve" not in output_of("systemd-analyze", "verify", unit, target)
+    tuning = shutil.copy((package / UNIT).with_name(TCP_MEMORY), scratch)
+    assert "farsolve" not in output_of("systemd-analyze", "verify", unit, target, tuning)
     assert "\nWatchdogSec=" in unit.read_text()
     output_of("systemd-analyze", "security", "--offline=true", "--threshold=24", unit)
+
+
+def test_the_package_sets_tcps_memory_only_where_that_raises_it(package):
+    assert "tcp_mem " not in (package / "usr/lib/sysctl.d/60-farsolve.conf").read_text()
+    assert re.search(f"^Wants=.*{TCP_MEMORY}", (package / UNIT).read_text(), re.MULTILINE)
+    tuning = (package / UNIT).with_name(TCP_MEMORY).read_text()
+    largest_host_pages = int(re.findall(r"^ConditionMemory=<(\d+)G$", tuning, re.MULTILINE)[0]) * 2**18
+    limits = re.findall(r"tcp_mem=(\d+) (\d+) (\d+)", tuning)[0]
+    for pages, share_that_linux_gives in zip(limits, (3 / 64, 1 / 16, 3 / 32)):
+        assert int(pages) >= share_that_linux_gives * largest_host_pages
 
 
 class Hosts:
