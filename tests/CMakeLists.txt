@@ -5,6 +5,16 @@ if(SANITIZE STREQUAL fuzz)
   add_subdirectory(fuzz)
 endif()
 
+# Divides the tests of bin/<suite>_test between processes. Suites with more shards start first.
+function(add_shards suite shards)
+  math(EXPR last "${shards} - 1")
+  foreach(shard RANGE ${last})
+    add_test(NAME ${suite}.${shard} COMMAND ${suite}_test --gtest_brief=1)
+    set_tests_properties(${suite}.${shard} PROPERTIES COST ${shards}
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${shard}")
+  endforeach()
+endfunction()
+
 # All of tests/unit/<layer> becomes bin/<layer>_test.
 file(GLOB suites CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(suite ${suites})
@@ -16,12 +26,7 @@ foreach(suite ${suites})
   if(suite STREQUAL node)  # it takes as long as all the others together, many times over
     set(shards 24)
   endif()
-  math(EXPR last "${shards} - 1")
-  foreach(shard RANGE ${last})
-    add_test(NAME ${suite}.${shard} COMMAND ${suite}_test --gtest_brief=1)
-    set_tests_properties(${suite}.${shard} PROPERTIES COST ${shards}
-                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${shard}")
-  endforeach()
+  add_shards(${suite} ${shards})
 endforeach()
 
 # A model that misbehaves as its data says: bin/wayward.
@@ -41,8 +46,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(simulation_test ${sources})
 target_link_libraries(simulation_test PRIVATE node examples world GTest::gtest_main)
 use_precompiled_headers(simulation_test)
-add_test(NAME simulation COMMAND simulation_test --gtest_brief=1)
-set_tests_properties(simulation PROPERTIES RUN_SERIAL ON)  # it uses every core
+add_shards(simulation 4)  # each uses every core, but leaves most idle while a campaign's last seeds run
 
 # Faults that tests/cluster preloads into real workers: tests/preload/<name>.cpp becomes bin/<name>.so.
 foreach(fault clock_set_back failing_disk few_addresses flipped_messages hanging_calls slow_calls unknown_space wrong_blas)

@@ -1,4 +1,4 @@
-"""Real clusters for tests: always torn down, with their logs shown when a test fails."""
+"""Real clusters for tests: always torn down, with their logs shown and kept when a test fails."""
 
 import functools
 import itertools
@@ -20,11 +20,15 @@ from threadpoolctl import threadpool_limits
 from farsolve_audit.trial import Trial
 from farsolve_lab import Cluster, System, holds
 from farsolve_lab.cluster import RESTART_NOTICE
+from farsolve_lab.evidence import Evidence
+
+EVIDENCE = Evidence()
 
 
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "wan: needs the privileges to delay, cap or cut links")
     config.addinivalue_line("markers", "essential: starts a cluster of its own even on a small machine")
+    config.pluginmanager.register(EVIDENCE)
     # On a busy machine, OpenBLAS's threads spend seconds waiting for each other, here and in our children.
     threadpool_limits(1)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -92,9 +96,14 @@ def _no_hold_outlasts_its_test() -> Iterator[None]:
 def _scratch() -> Iterator[Path]:
     """Unlike tmp_path it is freed at once: a suite's matrices and their copies would fill a small disk."""
     folder = Path(tempfile.mkdtemp(prefix="farsolve-test-"))
+    EVIDENCE.watched.add(folder)
     try:
         yield folder
+    except Exception:  # as when a cluster does not start, or is found to have crashed
+        EVIDENCE.keep([folder])
+        raise
     finally:
+        EVIDENCE.watched.remove(folder)
         shutil.rmtree(folder)
 
 
