@@ -11,7 +11,7 @@ namespace farsolve::cli {
 namespace {
 
 std::vector<std::string> readings_of(const std::string& file, const Json& job) {
-  std::vector<std::string> readings{file, file + ":order=C", file + ":order=F"};
+  std::vector<std::string> readings{file, file + ":order=C", file + ":order=F", file + ":skip=1"};
   for (const client::Mark& delimiter : client::kDelimiters) {
     for (const client::Mark& decimal : client::kDecimalMarks)
       readings.push_back(fmt::format("{}:delimiter={},decimal={}", file, delimiter.word, decimal.word));

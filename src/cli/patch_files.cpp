@@ -9,11 +9,12 @@ using client::Wanted;
 
 std::vector<Index> indices_in(const std::vector<std::string>& files) {
   if (files.empty()) return {};
-  return client::read_indices(*client::open_array(files[0], Wanted::list).value(), files[0]);
+  return client::read_indices(*client::open_array(files[0], Wanted::indices).value(), files[0]);
 }
 
-std::unique_ptr<client::RowSource> entries_in(const std::vector<std::string>& files, Index columns) {
-  return files.empty() ? nullptr : client::open_array(files[1], Wanted::matrix, columns).value();
+std::unique_ptr<client::RowSource> entries_in(const std::vector<std::string>& files, Wanted role,
+                                              Index columns) {
+  return files.empty() ? nullptr : client::open_array(files[1], role, columns).value();
 }
 
 }  // namespace
@@ -34,8 +35,8 @@ void add_patch_options(CLI::App& command, PatchOptions& options, CLI::Option* ma
 
 PatchFiles::PatchFiles(const PatchOptions& options, Index n) {
   PatchIndices indices{indices_in(options.rows), indices_in(options.cols)};
-  r_ = entries_in(options.rows, n);
-  c_ = entries_in(options.cols, std::ssize(indices.cols));
+  r_ = entries_in(options.rows, Wanted::matrix, n);
+  c_ = entries_in(options.cols, Wanted::patch_cols, std::ssize(indices.cols));
   if (r_ || c_) patch_.emplace(std::move(indices), r_.get(), c_.get());
 }
 

@@ -101,7 +101,7 @@ void sweep(Invocation& invocation, const Options& options) {
   if (options.output.empty()) misuse("give the folder for the results");
   const Input input(options);
   const auto scales = open_scales(options),
-             parameters = client::open_array(options.parameters, Wanted::list).value();
+             parameters = client::open_array(options.parameters, Wanted::parameters).value();
   client::Sweep plan{submission_of(options), parameters.get(), options.output};
   plan.each.model = input.model.get(), plan.each.rhs = input.b.get(), plan.each.scales = scales.get();
   advise_on_interrupt(

@@ -35,7 +35,7 @@ bool looks_dense(const RowSource& a) {
 void misuse(const std::string& message) { throw Failure({Code::invalid, message}); }
 
 std::unique_ptr<RowSource> open_scales(const SubmitOptions& options) {
-  return options.scales ? client::open_array(*options.scales, Wanted::rhs).value() : nullptr;
+  return options.scales ? client::open_array(*options.scales, Wanted::scales).value() : nullptr;
 }
 
 std::string origin_of(const SubmitOptions& options) {

@@ -191,14 +191,14 @@ std::optional<std::string> anything_but(hid_t file, const std::string& path) {
   return std::nullopt;
 }
 
-std::string only_candidate(hid_t file, bool matrix, bool lacks_matrix) {
+std::string only_candidate(hid_t file, std::string_view sought) {
   const std::vector<std::string> contents = contents_of(file);
   std::vector<Kind> kinds;
   for (const std::string& path : contents) {
     const auto kind = capture([&] { return kind_of(file, path); });
     kinds.push_back(kind ? kind.value() : Kind::unreadable);
   }
-  return only_candidate(contents, kinds, matrix, lacks_matrix).value();
+  return only_candidate(contents, kinds, sought).value();
 }
 
 std::string only_rows(hid_t file, Index columns, std::optional<bool> by_columns) {

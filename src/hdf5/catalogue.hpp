@@ -15,8 +15,8 @@ std::vector<std::string> contents_of(hid_t file);
 // Names something that the file holds besides that dataset and the groups above it, if only an attribute.
 std::optional<std::string> anything_but(hid_t file, const std::string& path);
 
-// The only dataset that can be the matrix, or else the right-hand sides.
-std::string only_candidate(hid_t file, bool matrix, bool lacks_matrix = false);
+// The only dataset that can be what is sought: see choice.hpp.
+std::string only_candidate(hid_t file, std::string_view sought);
 
 // The only dataset that can be rows of A. Without `by_columns`, each lies as its writer means it.
 std::string only_rows(hid_t file, Index columns, std::optional<bool> by_columns);

@@ -13,10 +13,11 @@
 // ...".
 namespace farsolve::hdf5 {
 
-enum class Kind { scalar_or_text, square, oblong, unreadable };
+enum class Kind { scalar_or_text, one_entry, square, oblong, unreadable };
 
 inline Kind kind_by_size(const std::vector<Index>& size) {
-  if (size.empty() || std::ranges::max(size) <= 1) return Kind::scalar_or_text;
+  if (size.empty() || std::ranges::max(size) < 1) return Kind::scalar_or_text;
+  if (std::ranges::max(size) == 1) return Kind::one_entry;
   if (size.size() > 2) return Kind::unreadable;
   return size.size() == 2 && size[0] == size[1] ? Kind::square : Kind::oblong;
 }
@@ -37,41 +38,36 @@ inline Result<std::string> the_one(const std::vector<std::string>& candidates,
                listed(candidates.empty() ? contents : candidates));
 }
 
-inline bool is_named_like_a_matrix(const std::string& path) {
-  // Octave has each variable in a group of its name.
-  const std::regex usual("(^|/)([AKHGMZ][0-9]{0,9}|matrix|stiffness)(/value)?$", std::regex::icase);
-  return std::regex_search(path, usual);
+// A square beside a vector may be n load cases. Only the names of A·x = b or K·u = f, on both, rule that out.
+inline bool are_named_as_a_system(const std::string& square, const std::string& oblong) {
+  const auto is_named = [](const std::string& path, const std::string& names) {
+    // Octave has each variable in a group of its name.
+    return std::regex_search(path, std::regex("(^|/)(" + names + ")(/value)?$", std::regex::icase));
+  };
+  return is_named(square, "[AK](mat)?|matrix|stiffness") && is_named(oblong, "[bf]|rhs|loads?|forces?");
 }
 
-inline bool is_named_like_loads(const std::string& path) {
-  const std::regex usual("(^|/)([bf]|[^/]{0,40}(rhs|load|force|case)[^/]{0,40})(/value)?$",
-                         std::regex::icase);
-  return std::regex_search(path, usual);
-}
-
-// The only one that can be the matrix, or else the right-hand sides.
+// The only one that can be what is sought: "A", "b" beside its A, "b apart" from A, or "any" array.
 inline Result<std::string> only_candidate(const std::vector<std::string>& contents,
-                                          const std::vector<Kind>& kinds, bool matrix, bool lacks_matrix) {
+                                          const std::vector<Kind>& kinds, std::string_view sought) {
   if (contents.size() == 1) return contents[0];
-  // One square is A, or if A is given apart, the names must say so. Of several, one may be b.
   const auto name_of = [&](Kind kind) {
     const auto found = std::ranges::find(kinds, kind);
     return found == kinds.end() ? "" : contents[found - kinds.begin()];
   };
-  const std::string square = name_of(Kind::square), oblong = name_of(Kind::oblong);
-  const std::regex just_b("(^|/)(b|rhs|loads?|forces?)(/value)?$", std::regex::icase);
-  const bool is_in_doubt = lacks_matrix && !square.empty() && !oblong.empty() &&
-                           !is_named_like_a_matrix(square) &&
-                           (is_named_like_loads(square) || !std::regex_search(oblong, just_b));
-  const bool squares_count = matrix || is_in_doubt || std::ranges::count(kinds, Kind::square) > 1;
+  const bool square_is_a =
+      std::ranges::count(kinds, Kind::square) == 1 &&
+      (sought == "b" ||
+       (sought == "b apart" && (name_of(Kind::oblong).empty() ||
+                                are_named_as_a_system(name_of(Kind::square), name_of(Kind::oblong)))));
   std::vector<std::string> candidates;
   for (std::size_t i = 0; i < contents.size(); ++i) {
     // What cannot be read may still be what the user means, so it stands in the way of a guess.
-    if (kinds[i] == Kind::unreadable || (kinds[i] == Kind::square && squares_count) ||
-        (kinds[i] == Kind::oblong && !matrix))
+    if (kinds[i] == Kind::unreadable || (kinds[i] == Kind::square && !square_is_a) ||
+        (kinds[i] == Kind::oblong && sought != "A") || (kinds[i] == Kind::one_entry && sought == "any"))
       candidates.push_back(contents[i]);
   }
-  return the_one(candidates, contents, matrix ? "A" : "b");
+  return the_one(candidates, contents, sought == "any" ? "meant" : sought.substr(0, 1));
 }
 
 }  // namespace farsolve::hdf5

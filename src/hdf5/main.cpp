@@ -56,11 +56,10 @@ Handle open_file(const std::string& path) {
   return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, access));
 }
 
-// `wanted` is "matrix", "rhs", "rhs apart" from A, or the length of a share's rows and any order that was
-// given, as in "500F".
+// `wanted` is as only_candidate takes it, or the length of a share's rows and any order that was given, as in
+// "500F".
 std::string guess(hid_t file, const std::string& wanted) {
-  if (wanted == "matrix" || wanted.starts_with("rhs"))
-    return only_candidate(file, wanted == "matrix", wanted == "rhs apart");
+  if (wanted.find_first_of("0123456789") != 0) return only_candidate(file, wanted);
   std::optional<bool> by_columns;
   if (wanted.ends_with('F') || wanted.ends_with('C')) by_columns = wanted.ends_with('F');
   return only_rows(file, std::strtoll(wanted.c_str(), nullptr, 10), by_columns);

@@ -8,6 +8,7 @@ import farsolve
 import h5py
 import netCDF4
 import numpy as np
+import pandas
 import pytest
 import scipy.io
 import scipy.sparse
@@ -61,7 +62,7 @@ def test_loads_that_can_mean_only_one_thing_are_read(loads_in, text, loads):
 
 @pytest.mark.parametrize("remark", ["  # dead load", " kN", "!dead"])
 def test_a_first_load_case_with_a_remark_is_no_heading(loads_in, remark):
-    cases = "8 2 3 4 5 7{}\n2 2 2 2 2 2.5\n3 3 3 3 3 3.5\n"
+    cases = "8 2 3 4 5 7.5{}\n2 2 2 2 2 2.5\n3 3 3 3 3 3.5\n"
     assert "line 1" in str(loads_in(saved(cases.format(remark)) + ":order=F"))
     assert loads_in(saved("3 load cases\n" + cases.format("")) + ":order=F").shape == (N, 3)
 
@@ -70,8 +71,8 @@ def test_a_first_load_case_with_a_remark_is_no_heading(loads_in, remark):
     ("2.5  # first mode\n4.0\n", None), ("100Hz\n200\n", None), ("NA\n2\n", None), ("#DIV/0!\n2\n", None),
     ("100 125 160\n200 250\n", None), ("****\n2\n", None), ("'1.5'\n2\n", None),
     ("100,125,160\n200,250\n", None), ("100,125\n160\n", None), ("0\n2.5\n4.0\n", None),
-    ("2\n2.5\n4.0\n", None), ("0\n0.5\n1\n", [0, 0.5, 1]), ("2,5\n4\n6,3\n", [2.5, 4, 6.3]),
-    ("0\n0.25\n0.5\n", [0, 0.25, 0.5]), ("#N/mm2\n2.5\n\t\n4\n", [2.5, 4]),
+    ("2\n2.5\n4.0\n", None), ("0.0\n0.5\n1\n", [0, 0.5, 1]), ("2,5\n4\n6,3\n", [2.5, 4, 6.3]),
+    ("0\n1\n2\n", None), ("#N/mm2\n2.5\n\t\n4\n", [2.5, 4]),
     ("\u20130.4\n2\n", None), ("\u200b0.5\n2\n", None), ("=1/3\n2\n", None),
     ("f = 0.5,\n0.75,\n1.25\n", None),
     ("\u03c9 (1/s)\n2.5\n4\n", [2.5, 4]), ("zeta = 0.05\nf1\n2.5\n4\n", [2.5, 4]),
@@ -95,6 +96,19 @@ def test_the_headings_of_pandas_are_no_row_of_a_patch(cluster, loads_in):
     patched[[2, 4]] += 1
     assert solve(range(N)).code == BAD_INPUT
     assert solve().code == 0 and patched @ np.load("x.npy") == pytest.approx(B)
+
+
+def test_nor_are_they_a_column_of_one(cluster, loads_in):
+    base, patched = cluster.ask("solve", "A.npy", "b.npy", output="x.npy")["id"], A.copy()
+    patched[:, 2] += 1
+    np.savetxt("J.csv", [0, 2], fmt="%d")
+    np.savetxt("C.csv", [range(N), patched[:, 2]], fmt="%.17g", delimiter=",")
+    assert "skip=1" in cluster.run("solve", "b.npy", "--cols", "J.csv", "C.csv:order=F", matrix_of=base,
+                                   output="x.npy").stderr
+    job = farsolve.Client(cluster.config).attach(base)
+    with pytest.raises(farsolve.InvalidInput, match="skip=1"):
+        job.solve(B, cols=("J.csv", "C.csv:order=F"))
+    assert patched @ job.solve(B, cols=("J.csv:skip=1", "C.csv:order=F,skip=1")) == pytest.approx(B)
 
 
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i2", "i4", "i8", "u2", "u4", "u8"])
@@ -141,7 +155,7 @@ def test_a_square_beside_a_vector_is_taken_for_a_only_if_it_is(cluster, loads_in
     assert "several datasets" in cluster.run("solve", "model.npz", matrix_of=job, output="x.npy").stderr
     with pytest.raises(farsolve.InvalidInput, match="several datasets"):
         farsolve.Client(cluster.config).attach(job).solve("model.npz")
-    np.savez("model.npz", K=A, vector=2 * B)
+    np.savez("model.npz", K=A, f=2 * B)
     cluster.ask("solve", "model.npz", matrix_of=job, output="x.npy")
     assert A @ np.load("x.npy") == pytest.approx(2 * B)
     np.savez("model.npz", Amat=A, rhs=B), np.savez("loads.npz", unit_loads=A, rhs=B)
@@ -228,29 +242,23 @@ def test_python_takes_sparse_loads(configured, form):
     assert A @ farsolve.solve(A, scipy.sparse.csc_matrix(B[:, None]).asformat(form))[:, 0] == pytest.approx(B)
 
 
-SAME_BYTES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound file has the same bytes")
+@pytest.mark.parametrize("file", ["model.npz", "model.h5"])
+def test_no_dataset_is_passed_over_that_may_be_the_one_meant(cluster, loads_in, file):
+    def save(**arrays):
+        np.savez("model.npz", **arrays)
+        with h5py.File("model.h5", "w") as root:
+            root.update(arrays)
 
-
-@SAME_BYTES
-def test_a_gap_in_plain_hdf5_is_refused(loads_in):
-    with h5py.File("b.h5", "w") as file:
-        file.create_dataset("f", (N,), "f8")[:3] = B[:3]
-    assert isinstance(loads_in("b.h5"), str)
-
-
-@SAME_BYTES
-def test_a_cut_among_typed_numbers_is_refused(loads_in):
-    assert isinstance(loads_in(saved("1.5\n2.25\n300\n4.5\n5\n725"[:-1])), str)
-
-
-@SAME_BYTES
-def test_the_heading_of_pandas_over_whole_parameters_is_none_of_them(cluster, loads_in):
+    save(K=np.eye(N), frequencies=abs(B))
+    assert "several datasets" in str(loads_in(file))
+    assert "several datasets" in cluster.run("solve", "A.npy", "b.npy", scales=file, output="x.npy").stderr
+    save(omega=[2.5], b=B)
     Path("data").write_text("6 real")
-    assert cluster.run("sweep", model=WAYWARD, data="data", parameters=saved("0\n1\n2\n"), group=new_id(),
-                       output="out").code not in (0, 3)
+    assert "several datasets" in cluster.run("sweep", model=WAYWARD, data="data", parameters=file,
+                                             group=new_id(), output="out").stderr
+    assert loads_in(file) == pytest.approx(B)
 
 
-@SAME_BYTES
-def test_square_loads_under_the_name_of_a_matrix_are_not_passed_over(loads_in):
-    np.savez("loads.npz", K=np.eye(N), frequencies=B)
-    assert isinstance(loads_in("loads.npz"), str)
+def test_python_takes_a_series_by_position_whatever_its_index(configured):
+    for index in np.linspace(0, 300, N), [4.0, 2, 6, 1, 5, 3]:
+        assert A @ farsolve.solve(A, pandas.Series(B, index=index)) == pytest.approx(B)

@@ -140,13 +140,6 @@ def test_steps_in_time_may_take_turns_with_two_files(cluster):
     assert A @ A @ np.load("b.npy") == pytest.approx(B)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier x can have the same bytes")
-@pytest.mark.parametrize("loads, name", [("b.npy", "small.bin"), ("eye.npy", "A.csv")])
-def test_x_replaces_no_matrix_that_has_the_size_of_an_x(cluster, loads, name):
-    A[:4, :4].tofile("small.bin"), np.savetxt("A.csv", A, delimiter=","), np.save("eye.npy", np.eye(N))
-    assert cluster.run("solve", "A.npy", loads, output=name).code == BAD_INPUT
-
-
 def test_x_replaces_no_input_that_needs_options_to_be_read(cluster, scratch):
     (scratch / "nodes.csv").write_text("node,load\n" + "".join(f"{i + 1},{B[i]}\n" for i in range(N)))
     (scratch / "german.csv").write_text("".join(f"{load}\n".replace(".", ",") for load in B))

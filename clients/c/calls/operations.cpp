@@ -62,7 +62,7 @@ struct Order {
     if (request.contains("b"))
       submission.rhs = (b = open_input(call, request, "b", kind_of_b(request))).get();
     if (request.contains("scales"))
-      submission.scales = (scales = open_input(call, request, "scales", Wanted::rhs)).get();
+      submission.scales = (scales = open_input(call, request, "scales", Wanted::scales)).get();
     if (request.contains("program")) {
       submission.model = &model.emplace(path_in(request, "program"), path_in(request, "data"));
       submission.parameter = request.at("parameter");
@@ -93,14 +93,16 @@ Json submit(Call& call, const Json& given) {
   if (request.contains("A")) request["A"].emplace("shape", Json{order.b->rows(), order.b->rows()});
   const auto a = request.contains("A") ? open_input(call, request, "A", Wanted::matrix) : nullptr;
   const auto indices = [&](const char* name) {
-    return request.contains(name) ? client::read_indices(*open_input(call, request, name, Wanted::list), name)
-                                  : std::vector<Index>();
+    return request.contains(name)
+               ? client::read_indices(*open_input(call, request, name, Wanted::indices), name)
+               : std::vector<Index>();
   };
-  const auto entries = [&](const char* name, Index columns) {
-    return request.contains(name) ? open_input(call, request, name, Wanted::matrix, columns) : nullptr;
+  const auto entries = [&](const char* name, Wanted role, Index columns) {
+    return request.contains(name) ? open_input(call, request, name, role, columns) : nullptr;
   };
   const PatchIndices named{indices("I"), indices("J")};
-  const auto r = entries("R", order.b ? order.b->rows() : 0), c = entries("C", std::ssize(named.cols));
+  const auto r = entries("R", Wanted::matrix, order.b ? order.b->rows() : 0);
+  const auto c = entries("C", Wanted::patch_cols, std::ssize(named.cols));
   const client::Patch patch(named, r.get(), c.get());
   client::Submission& submission = order.submission;
   submission.id = text(request, "id");
@@ -121,7 +123,7 @@ client::GroupObserver group_reporter(Call& call) {
 
 Json sweep(Call& call, const Json& request) {
   const Order order(call, request);
-  const auto parameters = open_input(call, request, "parameters", Wanted::list);
+  const auto parameters = open_input(call, request, "parameters", Wanted::parameters);
   return client::run_sweep(call.cluster(), {order.submission, parameters.get(), path_in(request, "folder")},
                            {reporter(call, request), group_reporter(call)});
 }

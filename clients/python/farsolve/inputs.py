@@ -27,6 +27,8 @@ def _open(given: Any, name: str, open_files: ExitStack) -> Source:
         if name != "b":
             raise InvalidInput(f"{name} is sparse, and farsolve solves dense systems")
         given = as_array(given, name)
+    if hasattr(given, "iloc"):  # pandas may take the bounds of a slice for labels
+        given = as_array(given, name)
     # Arrays of zarr, dask and the like, which may not fit in memory.
     if isinstance(getattr(given, "dtype", None), np.dtype) and not isinstance(given, np.ndarray | np.generic):
         return Sliced(given, name)

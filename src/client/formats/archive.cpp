@@ -40,12 +40,12 @@ class Contents {
 
   const std::vector<std::string>& names() const { return names_; }
 
-  Index choose(const ArrayName& given, Wanted wanted, Index columns) const {
+  Index choose(const ArrayName& given, Index columns) const {
     std::string name = given.dataset;
     if (std::ranges::none_of(members_, [](const hdf5::Member& each) { return header_of(each).ok(); }))
       refuse(file_,
              "holds no array of numpy's or MATLAB's; save a spreadsheet as CSV, and unzip any other archive");
-    if (name.empty()) name = value_for(file_, guess(wanted, columns, given.lacks_matrix));
+    if (name.empty()) name = value_for(file_, guess(given.sought(columns), columns));
     if (!holds(name)) refuse(file_, "has no dataset '{}'. It holds {}", name, hdf5::listed(names_));
     if (std::ranges::count(names_, name) > 1)
       refuse(file_, "has several datasets named '{}'; save it afresh", name);
@@ -55,9 +55,8 @@ class Contents {
   bool holds(std::string_view name) const { return std::ranges::count(names_, name) > 0; }
 
  private:
-  Result<std::string> guess(Wanted wanted, Index columns, bool lacks_matrix) const {
-    if (columns == 0 || names_.size() == 1)
-      return hdf5::only_candidate(names_, kinds_, wanted == Wanted::matrix, lacks_matrix);
+  Result<std::string> guess(std::string_view sought, Index columns) const {
+    if (!sought.empty() || names_.size() == 1) return hdf5::only_candidate(names_, kinds_, sought);
     std::vector<std::string> candidates;
     for (std::size_t i = 0; i < names_.size(); ++i) {
       const auto header = header_of(members_[i]);
@@ -93,7 +92,7 @@ std::shared_ptr<const ByteSource> unpack(const InputFile& file, Archive kind, co
                      wanted == Wanted::matrix ? "matrix" : "rhs"},
                     file.descriptor());
   const Contents contents(file, helper);
-  const Index chosen = contents.choose(name, wanted, columns);
+  const Index chosen = contents.choose(name, columns);
   helper.send(&chosen, sizeof chosen);
   Bytes size = 0;
   helper.receive(&size, sizeof size);

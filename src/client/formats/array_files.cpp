@@ -55,8 +55,14 @@ void write_rows(const RowSource& rows, const OutputFile& file) {
   });
 }
 
-std::unique_ptr<RowSource> open_by_content(const std::shared_ptr<const InputFile>& file,
-                                           const ArrayName& name, Wanted wanted, Index columns) {
+Wanted read_as(Wanted role) {
+  return role == Wanted::matrix || role == Wanted::patch_cols ? Wanted::matrix : Wanted::rhs;
+}
+
+std::unique_ptr<RowSource> open_by_content(const std::shared_ptr<const InputFile>& file, ArrayName name,
+                                           Wanted role, Index columns) {
+  name.role = role;
+  const Wanted wanted = read_as(role);
   if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted, columns);
   const std::string start = start_of(*file);
   if (!name.is_raw() && !name.is_table() && !start.starts_with(kNpyMagic)) {
@@ -70,7 +76,7 @@ std::unique_ptr<RowSource> open_by_content(const std::shared_ptr<const InputFile
     }
     if (is_hdf5(*file)) return open_hdf5(file, name, wanted, columns);
   }
-  return open_array(file, name, wanted, columns).value();
+  return open_array(file, name, role, columns).value();
 }
 
 // A name that says nothing of a format may be that of anything, so only an earlier x is replaced.
@@ -171,7 +177,8 @@ ArrayName name_to_write(const std::string& text) {
   }
   if (name.is_table()) {
     throw Failure(error(Code::invalid,
-                        "cannot write {}: delimiter=, decimal= and columns= are only for reading", text));
+                        "cannot write {}: delimiter=, decimal=, columns= and skip= are only for reading",
+                        text));
   }
   if (name.path == "-")
     throw Failure(error(Code::invalid, "cannot write to standard output; name a file, such as ./- or x.npy"));
@@ -196,9 +203,7 @@ void check_holds_one_thing(const InputFile& file) {
 
 Result<std::unique_ptr<RowSource>> open_array(const std::string& text, Wanted wanted, Index columns) {
   return capture([&]() -> std::unique_ptr<RowSource> {
-    ArrayName name = ArrayName::parse(text).value();
-    name.is_list = wanted == Wanted::list, name.lacks_matrix = wanted == Wanted::rhs_apart;
-    if (wanted != Wanted::matrix) wanted = Wanted::rhs;
+    const ArrayName name = ArrayName::parse(text).value();
     const auto file = std::make_shared<const InputFile>(name.path);
     const bool is_large = file->size() > kMostReadTwice, times_tell_all = is_large && file->times_tell_all();
     if (is_large && !times_tell_all) file->make_mapped_writes_show();
@@ -208,8 +213,10 @@ Result<std::unique_ptr<RowSource>> open_array(const std::string& text, Wanted wa
   });
 }
 
-Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, const ArrayName& name,
-                                              Wanted wanted, Index columns) {
+Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, ArrayName name,
+                                              Wanted role, Index columns) {
+  name.role = role;
+  const Wanted wanted = read_as(role);
   return capture([&] {
     if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted, columns);
     const std::string start = start_of(*file);
@@ -220,7 +227,8 @@ Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> 
       refuse(*file, "is not read as HDF5, .npz or a MAT-file, so it has no dataset '{}'", name.dataset);
     const auto text = start_of_text(*file);
     if (text && !is_matrix_market(*text)) return open_table(*file, name, wanted, columns);
-    if (name.is_table()) refuse(*file, "is no table of text; leave out delimiter=, decimal= and columns=");
+    if (name.is_table())
+      refuse(*file, "is no table of text; leave out delimiter=, decimal=, columns= and skip=");
     if (text) return open_matrix_market(*file, name, wanted);
     if (!start.starts_with(kNpyMagic)) {
       refuse(*file,

@@ -15,8 +15,8 @@ namespace farsolve::client {
 // The rows are SteadyRows.
 Result<std::unique_ptr<RowSource>> open_array(const std::string& name, Wanted wanted, Index columns = 0);
 // The same for bytes that may be in memory, if they are not HDF5.
-Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, const ArrayName& name,
-                                              Wanted wanted, Index columns = 0);
+Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, ArrayName name,
+                                              Wanted role, Index columns = 0);
 
 // Gives the file a free name that ends in .old, and returns that.
 std::string set_aside(const std::string& file);

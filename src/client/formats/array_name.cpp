@@ -48,8 +48,8 @@ void apply(std::string_view item, ArrayName& name) {
     name.by_columns = value == "F";
   } else if (key == "dtype") {
     name.dtype = value;
-  } else if (key == "offset") {
-    name.offset = count_in(value, item);
+  } else if (key == "offset" || key == "skip") {
+    (key == "offset" ? name.offset : name.skip) = count_in(value, item);
   } else if (key == "records" || key == "columns") {
     (key == "records" ? name.records : name.columns) = counted_in(value, item);
   } else if (key == "delimiter") {
@@ -60,11 +60,12 @@ void apply(std::string_view item, ArrayName& name) {
     name.shape = {count_in(take_until(value, 'x'), item)};
     if (!value.empty()) name.shape.push_back(count_in(value, item));
   } else {
-    throw Failure(error(Code::invalid,
-                        "'{}' is not understood; after a file's name and a colon come one dataset's name, "
-                        "order=C or order=F, dtype=, shape=, offset=, records=, delimiter=, decimal= or "
-                        "columns=, with commas between them. Put / before a dataset's name that has =",
-                        item));
+    throw Failure(
+        error(Code::invalid,
+              "'{}' is not understood; after a file's name and a colon come one dataset's name, "
+              "order=C or order=F, dtype=, shape=, offset=, records=, delimiter=, decimal=, "
+              "columns= or skip=, with commas between them. Put / before a dataset's name that has =",
+              item));
   }
 }
 
@@ -114,6 +115,12 @@ void ArrayName::check_order(const std::string& file, Wanted wanted, Index rows, 
             "{0} needs its order, which cannot be told from the numbers: add order=C if {1}, or order=F if "
             "{2}. It comes after a colon, and after a comma if there is more, as in {0}:{3}{4}order=...",
             file, c_if, f_if, dataset, dataset.empty() ? "" : ","));
+}
+
+std::string_view ArrayName::sought(Index length) const {
+  if (role == Wanted::matrix) return length > 0 ? "" : "A";
+  if (role == Wanted::patch_cols && length > 1) return "";
+  return role == Wanted::rhs ? "b" : role == Wanted::rhs_apart ? "b apart" : "any";
 }
 
 Result<ArrayName> ArrayName::parse_items(std::string_view items) {

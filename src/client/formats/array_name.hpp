@@ -10,9 +10,16 @@
 
 namespace farsolve::client {
 
-// What an array is wanted as. It tells the candidates in a file apart. The last two are read as b is: a
-// list, such as a sweep's parameters, and a b whose A is given apart from its file.
-enum class Wanted { matrix, rhs, list, rhs_apart };
+// What an array is wanted as. It tells the candidates in a file apart, and which of its sides n fixes.
+enum class Wanted {
+  matrix,      // A, some of its rows, or the rows of a patch
+  patch_cols,  // read as a matrix is; the rest are read as b is
+  rhs,
+  rhs_apart,  // whose A is not in its file
+  scales,
+  indices,
+  parameters
+};
 
 enum class Format { npy, npz, raw, hdf5, matlab, matrix_market, csv, tab_separated, foreign };
 
@@ -44,7 +51,10 @@ struct ArrayName {
   static Result<ArrayName> parse_items(std::string_view items);
 
   bool is_raw() const { return !dtype.empty() || !shape.empty() || offset || records; }
-  bool is_table() const { return delimiter || decimal || columns; }
+  bool is_table() const { return delimiter || decimal || columns || skip; }
+  bool is_list() const { return role == Wanted::indices || role == Wanted::parameters; }
+  // As hdf5::only_candidate takes it. It is empty if rows of `length` entries are sought.
+  std::string_view sought(Index length) const;
   // For a format that has a shape but no order. Throws Failure if order= is missing for A, or for a square b:
   // any other b has the wrong length when it is transposed. The last two say when each order is right.
   void check_order(const std::string& file, Wanted wanted, Index rows, Index cols, std::string_view c_if,
@@ -61,8 +71,9 @@ struct ArrayName {
   // Only of tables of text.
   std::optional<char> delimiter = {}, decimal = {};
   std::optional<Counted> columns = {};
-  bool is_list = false;       // then nothing else says how long it is
-  bool lacks_matrix = false;  // then a square dataset may be b
+  std::optional<Index> skip = {};  // so many lines, and then there is no heading
+
+  Wanted role = Wanted::rhs;
 };
 
 }  // namespace farsolve::client

@@ -68,23 +68,38 @@ std::size_t start_of_second_term(std::string_view sum) {
   return 0;
 }
 
+// After the quote that closes the one at `at`, or npos.
+std::size_t end_of_quotes(std::string_view record, std::size_t at) {
+  do {
+    if ((at = record.find('"', at + 1)) == record.npos) return at;
+  } while (++at < record.size() && record[at] == '"');
+  return at;
+}
+
+// After the bracket that closes the one at `at`, if a number may stand between them, or else `at`.
+std::size_t end_of_brackets(std::string_view record, std::size_t at) {
+  const std::size_t end = record.find_first_not_of("0123456789+-.,eEdDij ", at + 1);
+  return end != record.npos && record[end] == ')' ? end + 1 : at;
+}
+
 }  // namespace
 
-void split_into_cells(std::string_view line, char delimiter, std::vector<std::string_view>& cells) {
+Quotes split_into_cells(std::string_view record, char delimiter, std::vector<std::string_view>& cells) {
   cells.clear();
-  char closer = 0;
-  for (std::size_t i = 0, begin = 0; i <= line.size(); ++i) {
-    if (i == line.size() || (!closer && line[i] == delimiter)) {
-      std::string_view cell = trimmed(line.substr(begin, i - begin));
-      if (unwrap(cell, '"', '"') || !cell.empty() || delimiter != ' ') cells.push_back(cell);
-      begin = i + 1;
-    } else if (closer) {
-      if (line[i] == closer) closer = 0;
-    } else if (line[i] == '"' || line[i] == '(') {
-      closer = line[i] == '(' ? ')' : '"';
-    }
+  for (std::size_t begin = 0; (begin = record.find_first_not_of(' ', begin)) != record.npos;) {
+    const std::size_t guarded = record[begin] == '"'   ? end_of_quotes(record, begin)
+                                : record[begin] == '(' ? end_of_brackets(record, begin)
+                                                       : begin;
+    if (guarded == record.npos) return Quotes::open;
+    const std::size_t end = std::min(record.find(delimiter, guarded), record.size());
+    std::string_view cell = trimmed(record.substr(begin, end - begin));
+    const bool is_quoted = begin + cell.size() == guarded && unwrap(cell, '"', '"');
+    if (!is_quoted && guarded > begin && cell.find('\n') != cell.npos) return Quotes::stray;
+    if (is_quoted || !cell.empty() || delimiter != ' ') cells.push_back(cell);
+    begin = end + 1;
   }
   while (!cells.empty() && cells.back().empty()) cells.pop_back();
+  return Quotes::closed;
 }
 
 std::optional<CellValue> parse_cell(std::string_view cell, char decimal_mark) {

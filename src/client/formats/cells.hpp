@@ -7,9 +7,11 @@
 // The cells in a line of a table, as programs and spreadsheets write them.
 namespace farsolve::client {
 
-// Leaves out the quotes and spaces around each, and the empty cells at the end. A delimiter inside quotes or
-// brackets is none, and several spaces are one.
-void split_into_cells(std::string_view line, char delimiter, std::vector<std::string_view>& cells);
+// By RFC 4180: a quote counts only at the start of a cell, and "" inside quotes is a character. Beyond it, a
+// complex number's brackets keep it together, and several spaces are one. Leaves out the quotes and spaces
+// around each cell, and the empty cells at the end.
+enum class Quotes { closed, open, stray };  // an open one goes on in the next line; a stray one ate a line
+Quotes split_into_cells(std::string_view record, char delimiter, std::vector<std::string_view>& cells);
 
 struct CellValue {
   double real = 0;

@@ -143,8 +143,8 @@ bool is_hdf5(const ByteSource& file) {
 
 std::unique_ptr<RowSource> open_hdf5(std::shared_ptr<const InputFile> file, const ArrayName& name,
                                      Wanted wanted, Index columns) {
-  std::string word = wanted == Wanted::matrix ? "matrix" : name.lacks_matrix ? "rhs apart" : "rhs";
-  if (columns > 0) word = fmt::format("{}{}", columns, !name.by_columns ? "" : *name.by_columns ? "F" : "C");
+  std::string word(name.sought(columns));
+  if (word.empty()) word = fmt::format("{}{}", columns, !name.by_columns ? "" : *name.by_columns ? "F" : "C");
   auto helpers = std::make_unique<Helpers>(file, name, word);
   const hdf5::Description& dataset = helpers->description();
   if (!dataset.by_columns) {

@@ -7,21 +7,16 @@
 #include "client/formats/cells.hpp"
 #include "client/formats/digits.hpp"
 #include "client/formats/flat_array.hpp"
+#include "client/formats/records.hpp"
 #include "client/formats/scratch.hpp"
 #include "client/formats/table_doubts.hpp"
-#include "client/formats/text.hpp"
 
 namespace farsolve::client {
 namespace {
 
-constexpr std::size_t kLongestLine = 16 * kMiB, kMostQuoted = 40, kNumbersAtOnce = 1 << 17;
+constexpr std::size_t kMostQuoted = 40, kNumbersAtOnce = 1 << 17;
 
-constexpr Index kFewestToTell = 3, kAmpleToTell = 1 << 21;  // that numbers are labels
-
-bool is_comment_or_blank(std::string_view line) {
-  return line.find_first_not_of(" \t,;\"") == line.npos ||
-         (line.find_first_of("#%!") == line.find_first_not_of(" \t") && !begins_with_missing_value(line));
-}
+constexpr Index kFewestToTell = 3;  // that numbers are labels
 
 // 0, 1, 2 and so on, as pandas heads columns that have no names.
 bool are_positions(std::span<const std::string_view> cells) {
@@ -32,74 +27,39 @@ bool are_positions(std::span<const std::string_view> cells) {
   return true;
 }
 
-// Whether the values of a column may be the numbers of its rows, however they are written.
-class Numbering {
- public:
-  void add(const CellValue& value) {
-    is_whole_ &= value.real >= 0 && value.real == std::floor(value.real) && value.imaginary.value_or(0) == 0;
-    if (is_whole_ && std::ssize(numbers_) < kAmpleToTell) numbers_.push_back(value.real);
-  }
-  bool counts() const { return is_whole_ && is_count(numbers_); }
-  bool is_likely() const {
-    if (!is_whole_ || std::ssize(numbers_) < kFewestToTell) return false;
-    if (std::ranges::adjacent_find(numbers_, std::greater_equal()) == numbers_.end()) return true;
-    std::vector<double> sorted = numbers_;
-    std::ranges::sort(sorted);
-    return is_count(sorted) || (are_issued_once(sorted) && !std::ranges::is_sorted(numbers_, std::greater()));
-  }
-
- private:
-  // So many loads in so narrow a range would repeat, in all but one table of a thousand.
-  static bool are_issued_once(const std::vector<double>& sorted) {
-    constexpr double kRepeatsDue = 7;
-    const double count = double(sorted.size()), pairs = count * (count - 1) / 2;
-    return std::ranges::adjacent_find(sorted) == sorted.end() &&
-           pairs > kRepeatsDue * (sorted.back() - sorted.front() + 1);
-  }
-
-  static bool is_count(const std::vector<double>& numbers) {
-    const auto skips = [](double one, double next) { return next != one + 1; };
-    return numbers.front() <= 1 && std::ranges::adjacent_find(numbers, skips) == numbers.end();
-  }
-
-  bool is_whole_ = true;
-  std::vector<double> numbers_;
-};
+bool is_integer(std::string_view cell) { return cell.find_first_not_of("0123456789") == cell.npos; }
 
 // One way to read the file.
 class Reading {
  public:
-  Reading(const ByteSource& file, std::optional<Counted> columns, Mark delimiter, Mark decimal)
-      : file_(&file), columns_(columns), delimiter_(delimiter), decimal_(decimal) {}
+  Reading(const ByteSource& file, const ArrayName& name, Mark delimiter, Mark decimal)
+      : file_(&file), columns_(name.columns), skip_(name.skip), delimiter_(delimiter), decimal_(decimal) {}
 
   // It also tries the finer splits that the name leaves open.
   Reading afresh(const ArrayName& name) const {
-    Reading fresh(*file_, columns_, delimiter_, decimal_);
+    Reading fresh(*file_, name, delimiter_, decimal_);
     for (const Mark finer : kDelimiters) {
       const bool is_in_numbers = finer.sign == ' ' || (finer.sign == ',' && name.decimal != ',');
       if (is_in_numbers && !name.delimiter && finer.sign != delimiter_.sign)
-        fresh.finer_splits_.emplace_back(finer, name.is_list);
+        fresh.finer_splits_.emplace_back(finer, name.is_list());
     }
     return fresh;
   }
 
   // Shows every row to `take`, or throws. Call it once.
   void read(const std::function<void(std::span<const CellValue>)>& take) {
-    std::string line;
     std::vector<std::string_view> cells;
     std::vector<CellValue> row;
-    for (Text text(*file_); !text.at_end();) {
-      line_ = text.line();
-      for (line.clear(); !text.at_end() && text.peek() != '\n'; line += text.take()) {
-        if (line.size() == kLongestLine) refuse(*file_, "has more than 16 MiB on line {}", line_);
+    for (Records records(*file_, delimiter_.sign, skip_.value_or(0)); records.next();) {
+      const std::string_view line = records.text();
+      const bool is_ended = records.is_ended();
+      line_ = records.line();
+      if (records.is_comment()) {
+        note_comment(line, records.cells());
+        continue;
       }
-      const bool is_ended = !text.at_end();
-      if (is_ended) text.take();
-      const bool is_empty_cell = cols == 1 && line == "\"\"";
-      if (is_comment_or_blank(line) && !is_empty_cell) {
-        const bool has_cells = line.find_first_of(cols > 1 ? ",;\t" : ",;") != line.npos &&
-                               line.find_first_of("#%!") == line.npos;
-        if (has_cells && empty_row_ == 0) empty_row_ = line_;
+      if (records.is_blank() && !(cols == 1 && line == "\"\"")) {
+        if (line.find_first_of(cols > 1 ? ",;\t" : ",;") != line.npos && empty_row_ == 0) empty_row_ = line_;
         continue;
       }
       if (rows == 0 && is_common_factor(line))
@@ -108,17 +68,16 @@ class Reading {
                "heading",
                line_);
       has_gap_ = empty_row_ > 0;
-      split_into_cells(line, delimiter_.sign, cells);
+      cells = records.cells();
       // It would look like a row once columns= has left the index out.
-      const bool heads_an_index = cells.size() > 1 && cells[0].empty() && !text.at_end() &&
-                                  text.peek() != delimiter_.sign &&
+      const bool heads_an_index = cells.size() > 1 && cells[0].empty() && !records.next_begins_empty() &&
                                   are_positions(std::span(cells).subspan(1));
       const Index all_cells = std::ssize(cells);
       keep_chosen(cells);
-      if (rows == 0 && (is_heading(cells) || heads_an_index)) {
+      if (rows == 0 && !skip_ && (is_heading(cells) || heads_an_index)) {
         for (FinerSplit& finer : finer_splits_) finer.add_heading(line);
         empty_row_ = 0;
-        if (!heads_an_index && !cells.empty()) note_skipped({cells[0].data(), line.data() + line.size()});
+        if (!heads_an_index) note_skipped(line, cells);
         continue;
       }
       if (rows++ == 0) begin_with(line, cells);
@@ -146,51 +105,72 @@ class Reading {
     return fmt::format("delimiter={},decimal={}", delimiter_.word, decimal_.word);
   }
 
-  // A leading column that may number the rows is never taken for a load case unasked. It is left out if it
-  // has no heading and counts, as in files from pandas and R. If all columns are needed, none holds labels.
-  Index columns_of_labels(Index needed) const {
-    if (columns_ || cols == 1) return 0;
-    const Index labels = first_is_unnamed_ && leading_[0].counts();
-    if (cols - labels == 1 || cols - labels == needed) return labels;
-    if (!(first_is_unnamed_ && labels == 0) && !leading_[labels].is_likely()) {
-      check_no_later_column_counts(labels);
-      return labels;
+  // The index that pandas and R write has no heading, and counts.
+  bool has_an_index() const { return !columns_ && cols > 1 && first_is_unnamed_ && leading_[0].counts(); }
+
+  // Rule 3, across the lines.
+  void check_no_column_may_be_labels() const {
+    const Index first = has_an_index();
+    if (columns_ || cols - first == 1) return;
+    if ((first_is_unnamed_ && first == 0) || leading_[first].is_possible() || has_only_labels(first)) {
+      refuse(*file_,
+             "has a {0} column that may only number its rows; add columns={1}-{3} to its name to leave that "
+             "out, or columns={2}-{3} to keep it",
+             first == 0 ? "first" : "second", first + 2, first + 1, cols);
     }
-    refuse(*file_,
-           "has a {0} column that may only number its rows; add columns={1}-{3} to its name to leave that "
-           "out, or columns={2}-{3} to keep it",
-           labels == 0 ? "first" : "second", labels + 2, labels + 1, cols);
+    for (Index k = first + 1; k < cols; ++k) {
+      if (!has_only_labels(k) && !(counts_[k] && rows >= kFewestToTell)) continue;
+      refuse(*file_,
+             "has a column {} that may only number its rows; name those that hold the numbers, as in "
+             "{}:columns={}-{}, which keeps it",
+             k + 1, file_->name(), first + 1, cols);
+    }
+  }
+  bool first_column_counts() const { return rows >= kFewestToTell && counts_[0]; }
+
+  // Rule 3, down the lines: what was passed over.
+  void check_no_skipped_line_may_be_data() const {
+    if (labelled_comment_ > 0) {
+      refuse(
+          *file_,
+          "has a comment or a label on line {}; put a space after the mark of a comment, or quotes around a "
+          "label",
+          labelled_comment_);
+    }
+    std::vector<std::string_view> cells;
+    for (const Skipped& each : skipped_) {
+      const bool is_last = &each == &skipped_.back();
+      if (is_last && has_an_index()) break;
+      split_into_cells(each.text, delimiter_.sign, cells);
+      if (!each.may_be_data && !may_be_a_row(each.text, cells, delimiter_.sign, cols) &&
+          !(is_last && fractions_in(each.text) >= cols))
+        continue;
+      refuse(
+          *file_,
+          "has {:?} on line {}, which may be a heading or a load case, or other data; mend it, or if it is "
+          "a heading, add skip={} to the file's name",
+          each.text.substr(0, kMostQuoted), each.line, first_row_line_ - 1);
+    }
   }
 
-  // For a table whose length would not show that there is a line too many or too few.
-  void check_first_line_is_certain() const {
-    const Index line = heading_or_row_.cells == std::size_t(cols) ? heading_or_row_.line
-                       : numbers_skipped_ >= cols                 ? skipped_line_
-                                                                  : 0;
-    if (line == 0) return;
-    refuse(
-        *file_,
-        "has numbers on line {} that may be a heading or a load case, or other data; put # before a heading, "
-        "or else mend the line, and put a heading of words above it",
-        line);
+  // Rule 3, down the lines: what was read. A heading of words for each column leaves no doubt.
+  void check_first_row_is_no_heading(Wanted role) const {
+    if (skip_ || rows == 1 || headings_ >= cols || !first_row_may_be_a_heading(role)) return;
+    refuse(*file_,
+           "has {}, which may be a heading or a count; add skip={} to its name to leave that out, or skip={} "
+           "to keep it",
+           first_line, first_row_line_, first_row_line_ - 1);
+  }
+
+  // A square matrix has no room for it, so it is pandas' heading.
+  std::optional<Index> line_of_positions_above_a_square() const {
+    return !skip_ && first_is_positions_ && cols > 1 && rows == cols + 1 ? std::optional(first_row_line_)
+                                                                         : std::nullopt;
   }
 
   void check_no_row_is_empty() const {
     if (has_gap_)
       refuse(*file_, "has only empty cells on line {}; write 0 in them, or remove the line", empty_row_);
-  }
-
-  // pandas heads a column with 0, and many programs begin a list with its length.
-  void check_list_begins_with_a_value() const {
-    const double first = first_row_[0].real;
-    const double step = second_ - first;
-    if (std::abs(last_ - first - step * double(rows - 1)) < 0.01 * std::abs(step)) return;  // it is in step
-    if (cols != 1 || !first_is_integer_ || headings_ > 0 || rows < kFewestToTell || fractions_ < rows - 1 ||
-        (first != 0 && first != double(rows - 1)))
-      return;
-    refuse(*file_,
-           "has {}, which may be a heading or a count; put # before it, or if it is a value, write {}.0",
-           first_line, first);
   }
 
   void check_no_finer_split_is_plausible() const {
@@ -238,7 +218,7 @@ class Reading {
 
   // Above too few values, such a line would make up for the one that is missing.
   void check_first_line_is_no_count() const {
-    if (columns_ || cols != 1 || rows < kFewestToTell || first_row_[0].real != double(rows) ||
+    if (columns_ || skip_ || cols != 1 || rows < kFewestToTell || first_row_[0].real != double(rows) ||
         !first_is_integer_ || fractions_ == 0)
       return;
     refuse(*file_,
@@ -252,13 +232,24 @@ class Reading {
   std::string first_line;
 
  private:
-  void check_no_later_column_counts(Index labels) const {
-    const auto counting = std::find(counts_.begin() + labels, counts_.end(), true);
-    if (rows < kFewestToTell || counting == counts_.end()) return;
-    refuse(*file_,
-           "has a column {} that may only number its rows; name those that hold the numbers, as in "
-           "{}:columns={}-{}, which keeps it",
-           counting - counts_.begin() + 1, file_->name(), labels + 1, cols);
+  bool has_only_labels(Index column) const {
+    return column < std::ssize(heads_labels_) && heads_labels_[column] && is_whole_[column];
+  }
+
+  bool first_row_may_be_a_heading(Wanted role) const {
+    if (cols > 1) {
+      Numbering numbering;
+      for (const CellValue& value : first_row_) numbering.add(value);
+      return first_is_positions_ ||
+             (numbering.is_possible() && (first_is_integer_ || role != Wanted::matrix));
+    }
+    // pandas heads a column with 0, and many programs begin a list with its length. A patch's entries tell
+    // how many indices it has.
+    const double first = first_row_[0].real;
+    const bool is_in_step = last_ - first == (second_ - first) * double(rows - 1);
+    return role == Wanted::parameters &&
+           (first_is_positions_ ||
+            (first_is_integer_ && rows >= kFewestToTell && first == double(rows - 1) && !is_in_step));
   }
 
   void note_pair(std::string_view cell) {
@@ -271,9 +262,29 @@ class Reading {
     has_sure_pair_ = !may_be_a_debit(cell, '.') && !may_be_a_debit(cell, ',');
   }
 
-  void note_skipped(std::string_view heading) {
-    if (numbers_at_start_of(heading) > numbers_skipped_)
-      numbers_skipped_ = numbers_at_start_of(heading), skipped_line_ = line_;
+  void note_skipped(std::string_view line, std::span<const std::string_view> chosen) {
+    constexpr std::size_t kMostHeadings = 10'000;
+    if (skipped_.size() == kMostHeadings || (skipped_bytes_ += line.size()) > Records::kLongest) {
+      skipped_.back().may_be_data = true;
+      return;
+    }
+    // Under the heading, a label may have lost its numbers. A chosen one may have a unit or a remark.
+    const bool lacks_numbers = chosen.empty() && has_skipped_cells_;
+    const bool begins_with_numbers =
+        columns_ && !chosen.empty() &&
+        numbers_at_start_of({chosen[0].data(), line.data() + line.size()}) > columns_->last - columns_->first;
+    has_skipped_cells_ |= !chosen.empty();
+    skipped_.push_back({line_, std::string(line), lacks_numbers || begins_with_numbers});
+  }
+
+  // As in "#4 bar,2.5", where the first column holds labels.
+  void note_comment(std::string_view line, std::vector<std::string_view> cells) {
+    if (labelled_comment_ > 0 || !columns_ || columns_->first == 1) return;
+    const std::string_view after_mark = line.substr(line.find_first_of("#%!") + 1);
+    keep_chosen(cells);
+    const auto is_number = [&](std::string_view cell) { return parse_cell(cell, decimal_.sign).has_value(); };
+    if (!after_mark.starts_with(' ') && !cells.empty() && std::ranges::all_of(cells, is_number))
+      labelled_comment_ = line_;
   }
 
   void keep_chosen(std::vector<std::string_view>& cells) const {
@@ -285,10 +296,14 @@ class Reading {
   void begin_with(std::string_view line, const std::vector<std::string_view>& cells) {
     cols = std::ssize(cells);
     has_empty_column_ = headings_ > cols && delimiter_.sign != ' ' && line.find(delimiter_.sign) != line.npos;
-    first_is_integer_ = cols > 0 && cells[0].find_first_not_of("0123456789") == cells[0].npos;
+    first_is_integer_ = cols > 0 && std::ranges::all_of(cells, is_integer);
+    first_is_positions_ = are_positions(cells);
+    first_row_line_ = line_;
     first_line = fmt::format("{:?} on line {}", line.substr(0, kMostQuoted), line_);
-    if (doubtful_heading_.line == 0 && cols >= kFewestToTell && are_positions(cells))
-      heading_or_row_ = {line_, cells.size()};
+    // R's write.table has no cell above its quoted index.
+    if (headings_ == cols - 1 && line.starts_with("\"1\"") && !skipped_.empty() &&
+        skipped_.back().text.starts_with('"'))
+      first_is_unnamed_ = true, heads_labels_.insert(heads_labels_.begin(), false);
   }
 
   // A row that is wrongly taken for a heading leaves too few for A. But if the last heading looks like a row
@@ -297,9 +312,9 @@ class Reading {
     if (!cells.empty() && !cells[0].empty() && cells[0] != "-" && std::ranges::none_of(cells, is_word)) {
       if (doubtful_heading_.cells != cells.size()) return false;
       refuse(*file_,
-             "has numbers beside words or empty cells on line {}; mend it, or if it is a heading, put # "
-             "before it",
-             doubtful_heading_.line);
+             "has numbers beside words or empty cells on line {}; mend it, or if it is a heading, add "
+             "skip={} to the file's name",
+             doubtful_heading_.line, line_ - 1);
     }
     const auto is_fraction = [&](std::string_view cell) {
       return cell.find(decimal_.sign) != cell.npos && parse_cell(cell, decimal_.sign);
@@ -308,8 +323,8 @@ class Reading {
     numbers_ += doubtful_heading_.cells > 0;
     headings_ = std::ssize(cells);
     first_is_unnamed_ = !cells.empty() && cells[0].empty();
-    const auto is_number = [&](std::string_view cell) { return parse_cell(cell, decimal_.sign).has_value(); };
-    heading_or_row_ = {line_, std::ranges::any_of(cells, is_number) ? cells.size() : 0};
+    heads_labels_.clear();
+    for (const std::string_view cell : cells) heads_labels_.push_back(is_heading_of_labels(cell));
     return true;
   }
 
@@ -334,31 +349,41 @@ class Reading {
     for (std::size_t k = 0; k < leading_.size() && k + 1 < row.size(); ++k) leading_[k].add(row[k]);
     last_ = row[0].real;
     if (rows == 2) second_ = last_;
-    if (rows == 1) first_row_ = row, counts_.assign(row.size(), true);
+    if (rows == 1) first_row_ = row, counts_.assign(row.size(), true), is_whole_ = counts_;
     for (std::size_t k = 0; k < row.size(); ++k) {
       const double first = first_row_[k].real;
       if ((first != 0 && first != 1) || row[k].real != first + double(rows - 1) || row[k].imaginary)
         counts_[k] = false;
+      if (row[k].real != std::floor(row[k].real)) is_whole_[k] = false;
     }
   }
 
   const ByteSource* file_;
   std::optional<Counted> columns_;
+  std::optional<Index> skip_;
   Mark delimiter_, decimal_;
-  Index line_ = 0, numbers_ = 0;
+  Index line_ = 0, first_row_line_ = 0, numbers_ = 0;
   Index headings_ = 0;  // in the last line above the numbers
   bool has_empty_column_ = false;
   std::size_t hash_ = 0;
   struct {
     Index line = 0;
     std::size_t cells = 0;
-  } doubtful_heading_, heading_or_row_;
-  bool first_is_unnamed_ = false;  // of the columns
-  bool first_is_integer_ = false;  // of the cells, as they are written
+  } doubtful_heading_;
+  struct Skipped {
+    Index line;
+    std::string text;
+    bool may_be_data;  // whatever the rows are like
+  };
+  std::vector<Skipped> skipped_;
+  std::size_t skipped_bytes_ = 0;
+  bool has_skipped_cells_ = false;
+  Index labelled_comment_ = 0;                                  // its line
+  bool first_is_unnamed_ = false;                               // of the columns
+  bool first_is_integer_ = false, first_is_positions_ = false;  // of the rows, as it is written
   Index fractions_ = 0;
-  Index empty_row_ = 0;                           // its line
-  bool has_gap_ = false;                          // since rows follow that
-  Index skipped_line_ = 0, numbers_skipped_ = 0;  // of the heading that begins with the most
+  Index empty_row_ = 0;   // its line
+  bool has_gap_ = false;  // since rows follow that
   std::vector<FinerSplit> finer_splits_;
   std::string first_pair_;  // in brackets, with its line
   bool has_ungrouped_pair_ = false, has_sure_pair_ = false, has_whole_part_ = false, has_bare_cell_ = false;
@@ -366,8 +391,8 @@ class Reading {
   bool ends_in_a_number_ = false;
   std::array<Numbering, 2> leading_;
   std::vector<CellValue> first_row_;
-  double second_ = 0, last_ = 0;  // in the first column
-  std::vector<bool> counts_;      // for each column, whether it does so in order
+  double second_ = 0, last_ = 0;                        // in the first column
+  std::vector<bool> counts_, is_whole_, heads_labels_;  // for each column
 };
 
 // It has read the file.
@@ -380,7 +405,7 @@ Reading only_reading(const ByteSource& file, const ArrayName& name) {
       if (name.delimiter.value_or(delimiter.sign) != delimiter.sign ||
           name.decimal.value_or(decimal.sign) != decimal.sign)
         continue;
-      Reading reading(file, name.columns, delimiter, decimal);
+      Reading reading(file, name, delimiter, decimal);
       const Status outcome = capture([&] { reading.read([](auto) {}); });
       if (!outcome && reading.progress() > furthest) furthest = reading.progress(), failure = outcome;
       if (outcome &&
@@ -397,21 +422,42 @@ Reading only_reading(const ByteSource& file, const ArrayName& name) {
          sound[0].first_line, fmt::join(names, ", or as "));
 }
 
+// Rule 3. In A, n fixes both sides. In b, scales and a patch's columns it fixes the height, in other rows the
+// width, and in a list neither.
+void check_open_sides(const Reading& table, const ArrayName& name, Index columns) {
+  const Index width = table.cols - table.has_an_index();
+  const bool is_matrix = name.role == Wanted::matrix;
+  if (is_matrix && columns == 0) {
+    if (width != table.rows) table.check_no_column_may_be_labels();  // for the better message
+    return;
+  }
+  const bool lines_have_n_cells =
+      table.rows == 1 || (width > 1 && name.by_columns.value_or(false) != is_matrix);
+  if (name.is_list() || lines_have_n_cells) {
+    table.check_no_skipped_line_may_be_data();
+    table.check_first_row_is_no_heading(name.role);
+    if (table.rows > 1) table.check_no_row_is_empty();
+  }
+  // The other file of a patch tells how many it has, but may have gained a heading as this has an index.
+  const bool has_due_width = columns > 0 && !name.by_columns.value_or(false) && width == columns;
+  const bool is_open = name.is_list() || (!lines_have_n_cells && !has_due_width);
+  if (is_open || (table.first_column_counts() && !(is_matrix && has_due_width)))
+    table.check_no_column_may_be_labels();
+}
+
 }  // namespace
 
 std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& name, Wanted wanted,
                                       Index columns) {
   const Reading table = only_reading(file, name);
-  const Index labels = table.columns_of_labels(wanted != Wanted::matrix ? 0
-                                               : columns > 0            ? columns
-                                                                        : table.rows);
-  // Otherwise n says how many lines there are.
-  const bool may_have_any_length = wanted == Wanted::matrix
-                                       ? columns > 0 && !name.by_columns.value_or(false)
-                                       : name.is_list || name.by_columns.value_or(table.rows == 1);
-  if (may_have_any_length && labels == 0) table.check_first_line_is_certain();
-  if (may_have_any_length && table.rows > 1) table.check_no_row_is_empty();
-  if (name.is_list) table.check_list_begins_with_a_value();
+  if (const auto line = table.line_of_positions_above_a_square();
+      line && name.role == Wanted::matrix && columns == 0) {
+    ArrayName without = name;
+    without.skip = line;
+    return open_table(file, without, wanted, columns);
+  }
+  const Index labels = table.has_an_index();
+  check_open_sides(table, name, columns);
   if (wanted == Wanted::rhs) table.check_each_heading_has_numbers();
   table.check_first_line_is_no_count();
   table.check_pairs_are_complex(name.decimal.has_value());

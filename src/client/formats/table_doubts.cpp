@@ -1,18 +1,29 @@
 #include "client/formats/table_doubts.hpp"
 
 #include <algorithm>
-
-#include "client/formats/cells.hpp"
+#include <cmath>
 
 namespace farsolve::client {
 namespace {
 
 bool is_digit(char c) { return '0' <= c && c <= '9'; }
 
+bool is_number(std::string_view cell) { return parse_cell(cell, '.') || parse_cell(cell, ','); }
+
+template <class Test>
+Index count_words(std::string_view line, std::string_view between, const Test& test) {
+  Index count = 0;
+  for (std::size_t at = 0; (at = line.find_first_not_of(between, at)) != line.npos;) {
+    const std::string_view word = line.substr(at, line.find_first_of(between, at) - at);
+    count += test(word), at += word.size();
+  }
+  return count;
+}
+
 // A group of digits or a fraction may begin with a zero, and a number of its own does not.
 bool is_a_number_of_its_own(std::string_view cell) {
   const bool is_padded = cell.size() > 1 && cell[0] == '0' && is_digit(cell[1]);
-  return !is_padded && (parse_cell(cell, '.') || parse_cell(cell, ','));
+  return !is_padded && is_number(cell);
 }
 
 }  // namespace
@@ -44,6 +55,50 @@ bool FinerSplit::is_plausible() const {
   if (!has_only_numbers_ || first_line == 0) return false;
   return has_empty_cell_ || delimiter.sign == ' ' || headings_ == widest_ ||
          (is_list_ && (is_wrapped_ || widest_ > 2));
+}
+
+void Numbering::add(const CellValue& value) {
+  constexpr std::size_t kAmpleToTell = 1 << 16;
+  is_whole_ &= value.real >= 0 && value.real == std::floor(value.real) && value.imaginary.value_or(0) == 0;
+  if (!is_whole_) return;
+  counts_ &= run_ == 0 ? value.real <= 1 : value.real == last_ + 1;
+  if (run_ == 0 || value.real != last_) {
+    if (first_run_ == 0) first_run_ = run_;
+    is_regular_ &= run_ == first_run_ && !seen_.contains(value.real);
+    if (is_regular_ && seen_.size() < kAmpleToTell) seen_.insert(value.real);
+    run_ = 0;
+  }
+  ++run_, last_ = value.real;
+}
+
+bool Numbering::is_possible() const {
+  return is_whole_ && is_regular_ && run_ == first_run_ && seen_.size() >= 3;
+}
+
+bool is_heading_of_labels(std::string_view cell) {
+  constexpr std::string_view kWords[] = {"node", "nodes", "nodeid", "dof", "id", "index", "no", "nr", "row"};
+  std::string small(cell);
+  for (char& c : small) c = char(std::tolower(static_cast<unsigned char>(c)));
+  const auto is_label = [&](std::string_view word) { return std::ranges::count(kWords, word) > 0; };
+  const auto is_other = [&](std::string_view word) { return !is_label(word) && word != "number"; };
+  return count_words(small, " _.#", is_label) > 0 && count_words(small, " _.#", is_other) == 0;
+}
+
+bool may_be_a_row(std::string_view line, std::span<const std::string_view> cells, char delimiter,
+                  Index cols) {
+  // Between spaces, each word of a title is a cell.
+  const Index numbers = std::ranges::count_if(cells, is_number);
+  return numbers_at_start_of(line) >= cols ||
+         (numbers > 0 && (delimiter != ' ' || numbers >= cols || std::ssize(cells) == cols));
+}
+
+Index fractions_in(std::string_view line) {
+  return count_words(line, " \t;=:\"", [](std::string_view word) {
+    return (word.find(',') != word.npos && is_number(word)) +
+           count_words(word, ",", [](std::string_view part) {
+             return part.find('.') < part.size() - 1 && is_number(part);
+           });
+  });
 }
 
 void NumberLengths::add(std::string_view cell, char decimal_mark) {

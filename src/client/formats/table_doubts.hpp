@@ -1,8 +1,11 @@
 #pragma once
 
+#include <span>
 #include <string_view>
+#include <unordered_set>
 
 #include "client/formats/array_name.hpp"
+#include "client/formats/cells.hpp"
 #include "client/rows/files.hpp"
 
 // Signs that a table which can be read does not hold the numbers that its writer meant.
@@ -28,6 +31,31 @@ class FinerSplit {
   bool has_only_numbers_ = true, has_empty_cell_ = false, is_wrapped_ = true;
   Index headings_ = 0, widest_ = 0, latest_ = 0;
 };
+
+// Whether some values may be the numbers of nodes or rows, however they are written.
+class Numbering {
+ public:
+  void add(const CellValue& value);
+  // From 0 or 1, in order.
+  bool counts() const { return is_whole_ && counts_; }
+  // Three or more, in any order. Each comes once, or on equally many lines in a row, as a node's unknowns do.
+  bool is_possible() const;
+
+ private:
+  bool is_whole_ = true, counts_ = true, is_regular_ = true;
+  double last_ = 0;
+  Index run_ = 0, first_run_ = 0;  // of equal values
+  std::unordered_set<double> seen_;
+};
+
+// Such as "node", "Node ID" and "dof".
+bool is_heading_of_labels(std::string_view cell);
+
+// Whether a line that has words may be a row of `cols` numbers all the same, with a label or a mistake.
+bool may_be_a_row(std::string_view line, std::span<const std::string_view> cells, char delimiter, Index cols);
+
+// Among the words of a line, whatever stands between them.
+Index fractions_in(std::string_view line);
 
 // Whether the last number of a column is shorter than its format allows.
 class NumberLengths {

@@ -12,10 +12,11 @@ using namespace std::string_literals;
 using testing::HasSubstr;
 
 // The rows with semicolons between them, or else the refusal.
-std::string read(const std::string& contents, std::string_view items = "", Wanted wanted = Wanted::rhs) {
+std::string read(const std::string& contents, std::string_view items = "", Wanted wanted = Wanted::rhs,
+                 Index columns = 0) {
   const auto file = std::make_shared<Scratch>("b", contents.size());
   file->write(0, contents);
-  const auto array = open_array(file, ArrayName::parse_items(items).value(), wanted);
+  const auto array = open_array(file, ArrayName::parse_items(items).value(), wanted, columns);
   if (!array) return array.error().message;
   std::vector<std::string> rows;
   std::vector<double> row(array.value()->numbers_per_row());
@@ -114,10 +115,64 @@ TEST(Tables, TheNumbersOfNodesMayHaveGapsAndComeInAnyOrder) {
   };
   EXPECT_THAT(beside_loads([](int row) { return 100'000 + row * 389 % 1009; }), HasSubstr("columns=2-2"));
   EXPECT_THAT(beside_loads([](int row) { return row * 389 % 101; }), testing::StartsWith("0 0.5; 86 0.5"));
-  EXPECT_THAT(beside_loads([](int row) { return row * 38'903 % 100'003; }),
-              testing::StartsWith("0 0.5; 38903 0.5"));
-  EXPECT_THAT(beside_loads([](int row) { return 3000 - 10 * row; }),
-              testing::StartsWith("3000 0.5; 2990 0.5"));
+  EXPECT_THAT(beside_loads([](int row) { return row * 38'903 % 100'003; }), HasSubstr("columns=2-2"));
+  EXPECT_THAT(beside_loads([](int row) { return 3000 - 10 * row; }), HasSubstr("columns=2-2"));
+  EXPECT_THAT(beside_loads([](int row) { return 7 + row / 3; }), HasSubstr("columns=2-2"));
+  EXPECT_THAT(beside_loads([](int row) { return row == 5 ? 1000 : 0; }), testing::StartsWith("0 0.5; 0 0.5"));
+  EXPECT_THAT(read("load,Node ID\n0.5,7\n1.5,7\n2.5,3\n"), HasSubstr("column 2 that may only number"));
+  EXPECT_EQ(read("load,wind at node\n0.5,7\n1.5,7\n2.5,3\n"), "0.5 7; 1.5 7; 2.5 3");
+}
+
+TEST(Tables, NodesAreNoLoadCaseWhenEachLineIsOne) {
+  const std::string text = "310,120,455\n0.5,1.5,2.5\n";
+  EXPECT_THAT(read(text, "order=F"), HasSubstr("skip=1 to its name to leave that out, or skip=0"));
+  EXPECT_EQ(read(text, "order=F,skip=1"), "0.5; 1.5; 2.5");
+  EXPECT_EQ(read(text, "order=F,skip=0"), "310 0.5; 120 1.5; 455 2.5");
+  EXPECT_EQ(read("8 0.5\n2 1.5\n3 2.5\n", "order=F"), "8 2 3; 0.5 1.5 2.5");  // n would show labels
+}
+
+TEST(Tables, LabelsAreSplitAsRfc4180Says) {
+  for (const std::string label :
+       {"12\" pile", "\"12\"\" pile, long\"", "\"first\nbending\"", "pile (a", "(a pile",
+        "\"a\r\n\r\n# b,7\n\"", "\"\nfirst\"", "\"#4 bar\"", "\"A\" frame"}) {
+    for (const std::string heading : {"", "mode,f\n", "\"the\nmode\",\"f\n(Hz)\"\n"}) {
+      const std::string text = heading + label + ",2.5\n" + label + ",4.5\nsway,6.5\n";
+      EXPECT_EQ(read(text, "columns=2", Wanted::parameters), "2.5; 4.5; 6.5") << text;
+    }
+  }
+  for (const char* last : {"sway,6.5\n", "\"sway\",6.5\n"})
+    EXPECT_THAT(read("mode,f\n\"pile,2.5\n"s + last, "columns=2"), HasSubstr("quote on line 2")) << last;
+}
+
+TEST(Tables, NoLineOfAListIsPassedOverIfItMayBeData) {
+  for (const char* first : {"2.5", "first;2.5", "first 2", "pile, long,2.5", "first,,2", "first,", "0,"}) {
+    const std::string text = "mode,f\n"s + first + "\nsway,6.5\n";
+    EXPECT_THAT(read(text, "columns=2", Wanted::parameters), HasSubstr("skip=2")) << first;
+    EXPECT_EQ(read(text, "columns=2,skip=2", Wanted::parameters), "6.5") << first;
+  }
+  EXPECT_THAT(read("first 2.5\n4.5\n", "", Wanted::parameters), HasSubstr("skip=1"));
+  EXPECT_THAT(read("#4 bar,2.5\nsway,6.5\n", "columns=2", Wanted::parameters), HasSubstr("label on line 1"));
+  EXPECT_EQ(read("Dam 2,\nmode,f\n# bar,2.5\nsway,6.5\n", "columns=2", Wanted::parameters), "6.5");
+}
+
+TEST(Tables, TheHeadingsOfPandasAreDataInNoRoleOrOrder) {
+  const std::string lines = "0,1\n0.5,1.5\n";
+  EXPECT_THAT(read(lines, "order=C", Wanted::matrix, 2), HasSubstr("skip=1"));
+  for (const Wanted role : {Wanted::patch_cols, Wanted::rhs, Wanted::scales})
+    EXPECT_THAT(read(lines, "order=F", role, role == Wanted::patch_cols ? 2 : 0), HasSubstr("skip=1"));
+  for (const char* list : {"0\n1\n2\n", "0\n0.25\n0.5\n", "0\n100\n", "3\n100\n250\n300\n"})
+    EXPECT_THAT(read(list, "", Wanted::parameters), HasSubstr("skip=1")) << list;
+  EXPECT_EQ(read(lines + "2.5,3.5\n", "order=C", Wanted::matrix), "0.5 1.5; 2.5 3.5");
+}
+
+TEST(Tables, AFirstLineIsDataWhereAnotherLengthWouldShowAHeading) {
+  EXPECT_EQ(read("0,1\n0.5,1.5\n", "order=C", Wanted::patch_cols, 2), "0 1; 0.5 1.5");
+  EXPECT_EQ(read("0,1\n0.5,1.5\n", "order=C", Wanted::matrix), "0 1; 0.5 1.5");
+  EXPECT_EQ(read("0\n2\n", "", Wanted::indices), "0; 2");
+  EXPECT_EQ(read("0,1,2\n", "", Wanted::indices), "0; 1; 2");
+  EXPECT_EQ(read("2\n4\n6\n", "", Wanted::parameters), "2; 4; 6");
+  EXPECT_EQ(read("f\n0\n1\n", "", Wanted::parameters), "0; 1");
+  EXPECT_EQ(read("\"x\"\n\"1\" 0.5\n\"2\" 1.5\n\"3\" 4\n"), "0.5; 1.5; 4");  // R's write.table
 }
 
 TEST(Tables, ACommonFactorIsNoHeading) {
