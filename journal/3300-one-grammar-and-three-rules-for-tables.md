@@ -22,3 +22,5 @@
 **Still read as data:** a column of coordinates, and node numbers that repeat irregularly under no heading that says so. Nothing tells them from loads.
 
 **Tests.** `Tables.*` in `file_dialects_test.cpp`, and `test_doubtful_files.py`.
+
+**Variants.** 317 resaved copies of nine samples, over all roles, found three more: a first parameter in full-width digits was dropped, a last line `Total` was swept, and `sway;2,5` under `mode;f` was refused as ambiguous with `columns=2`. All three are mended. An empty line in a list is still skipped, though a spreadsheet writes an empty cell of a single column so.

@@ -82,6 +82,7 @@ class Reading {
       }
       if (rows++ == 0) begin_with(line, cells);
       parse(cells, row);
+      total_line_ = is_label_of_a_total(records.cells()[0]) ? line_ : 0;
       for (FinerSplit& finer : finer_splits_) finer.add_row(line, line_, all_cells);
       // A single line has only its own numbers to show their format.
       for (const std::string_view cell : std::span(cells).last(rows == 1 && !is_ended ? cells.size() : 1))
@@ -101,6 +102,8 @@ class Reading {
   bool agrees_with(const Reading& other) const {
     return rows == other.rows && cols == other.cols && hash_ == other.hash_;
   }
+  bool has_a_heading() const { return headings_ > 0; }
+  bool is_split_at(std::string_view signs) const { return signs.find(delimiter_.sign) != signs.npos; }
   std::string options() const {
     return fmt::format("delimiter={},decimal={}", delimiter_.word, decimal_.word);
   }
@@ -168,9 +171,14 @@ class Reading {
                                                                          : std::nullopt;
   }
 
-  void check_no_row_is_empty() const {
-    if (has_gap_)
-      refuse(*file_, "has only empty cells on line {}; write 0 in them, or remove the line", empty_row_);
+  void check_no_row_is_empty_or_a_total() const {
+    if (total_line_ > 0)
+      refuse(*file_, "ends in a total on line {}; put # and a space before it, or if it is data, rename it",
+             total_line_);
+    if (!has_gap_) return;
+    refuse(*file_, "has only empty cells on line {}; write 0 in them, or {}", empty_row_,
+           empty_row_ < first_row_line_ ? fmt::format("add skip={} to the file's name", first_row_line_ - 1)
+                                        : "remove the line");
   }
 
   void check_no_finer_split_is_plausible() const {
@@ -378,7 +386,7 @@ class Reading {
   std::vector<Skipped> skipped_;
   std::size_t skipped_bytes_ = 0;
   bool has_skipped_cells_ = false;
-  Index labelled_comment_ = 0;                                  // its line
+  Index labelled_comment_ = 0, total_line_ = 0;                 // their lines
   bool first_is_unnamed_ = false;                               // of the columns
   bool first_is_integer_ = false, first_is_positions_ = false;  // of the rows, as it is written
   Index fractions_ = 0;
@@ -414,6 +422,10 @@ Reading only_reading(const ByteSource& file, const ArrayName& name) {
     }
   }
   if (sound.empty()) throw Failure(failure.error());
+  // Under "mode;f", the comma in "sway;2,5" begins no second column.
+  const auto is_headed = [](const Reading& each) { return each.has_a_heading() && each.is_split_at(";\t"); };
+  if (name.columns && std::ranges::any_of(sound, is_headed))
+    std::erase_if(sound, [](const Reading& each) { return !each.has_a_heading() && each.is_split_at(","); });
   if (sound.size() == 1) return sound[0];
   std::vector<std::string> names;
   for (const Reading& each : sound)
@@ -436,7 +448,7 @@ void check_open_sides(const Reading& table, const ArrayName& name, Index columns
   if (name.is_list() || lines_have_n_cells) {
     table.check_no_skipped_line_may_be_data();
     table.check_first_row_is_no_heading(name.role);
-    if (table.rows > 1) table.check_no_row_is_empty();
+    if (table.rows > 1) table.check_no_row_is_empty_or_a_total();
   }
   // The other file of a patch tells how many it has, but may have gained a heading as this has an index.
   const bool has_due_width = columns > 0 && !name.by_columns.value_or(false) && width == columns;

@@ -84,6 +84,11 @@ bool is_heading_of_labels(std::string_view cell) {
   return count_words(small, " _.#", is_label) > 0 && count_words(small, " _.#", is_other) == 0;
 }
 
+bool is_label_of_a_total(std::string_view cell) {
+  constexpr std::string_view kWords[] = {"Total", "total", "TOTAL", "Sum", "sum", "SUM"};
+  return std::ranges::count(kWords, cell) > 0;
+}
+
 bool may_be_a_row(std::string_view line, std::span<const std::string_view> cells, char delimiter,
                   Index cols) {
   // Between spaces, each word of a title is a cell.
@@ -153,7 +158,8 @@ Index numbers_at_start_of(std::string_view line) {
   Index numbers = 0;
   for (std::size_t at = 0; (at = line.find_first_not_of(kBetween, at)) != line.npos; ++numbers) {
     const std::string_view cell = line.substr(at, line.find_first_of(kBetween, at) - at);
-    if (std::none_of(cell.begin(), std::ranges::find_if(cell, is_letter), is_digit) &&
+    const bool is_wide_digit = cell >= "\uff10" && cell < "\uff1a";  // as Asian keyboards type them
+    if (!is_wide_digit && std::none_of(cell.begin(), std::ranges::find_if(cell, is_letter), is_digit) &&
         !begins_with_missing_value(line.substr(at)))
       break;
     at += cell.size();

@@ -92,7 +92,9 @@ Dtype check_input(Failover& cluster, const Submission& submission) {
   const RowSource& b = *submission.rhs;
   const auto [n, matrix_dtype] = describe_matrix(cluster, submission);
   if (b.rows() != n) {
-    throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and A has {}", b.rows(), n));
+    throw Failure(
+        error(Code::invalid, "b has the wrong length: it has {} rows, and A has {}{}", b.rows(), n,
+              b.rows() == n + 1 ? ". If it is text with a heading of numbers, add skip=1 to its name" : ""));
   }
   if (const Index count = submission.scales ? std::ssize(read_scales(*submission.scales)) : n; count != n)
     throw Failure(error(Code::invalid, "there are {} scales, and A has {} unknowns", count, n));

@@ -145,11 +145,14 @@ TEST(Tables, LabelsAreSplitAsRfc4180Says) {
 }
 
 TEST(Tables, NoLineOfAListIsPassedOverIfItMayBeData) {
-  for (const char* first : {"2.5", "first;2.5", "first 2", "pile, long,2.5", "first,,2", "first,", "0,"}) {
+  for (const char* first :
+       {"2.5", "first;2.5", "first 2", "pile, long,2.5", "first,,2", "first,", "0,", "first,\uff12.\uff15"}) {
     const std::string text = "mode,f\n"s + first + "\nsway,6.5\n";
     EXPECT_THAT(read(text, "columns=2", Wanted::parameters), HasSubstr("skip=2")) << first;
     EXPECT_EQ(read(text, "columns=2,skip=2", Wanted::parameters), "6.5") << first;
   }
+  EXPECT_THAT(read("a,2.5\nb,4\nTotal,6.5\n", "columns=2", Wanted::parameters), HasSubstr("total on line 3"));
+  EXPECT_EQ(read("mode;f\na;2,5\nb;4,25\n", "columns=2", Wanted::parameters), "2.5; 4.25");
   EXPECT_THAT(read("first 2.5\n4.5\n", "", Wanted::parameters), HasSubstr("skip=1"));
   EXPECT_THAT(read("#4 bar,2.5\nsway,6.5\n", "columns=2", Wanted::parameters), HasSubstr("label on line 1"));
   EXPECT_EQ(read("Dam 2,\nmode,f\n# bar,2.5\nsway,6.5\n", "columns=2", Wanted::parameters), "6.5");
