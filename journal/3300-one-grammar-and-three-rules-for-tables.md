@@ -19,7 +19,7 @@
 
 **Cost.** Sound files that need one option now: several load cases whose first is three or more whole numbers that all differ, none negative; parameters that begin with a bare `0`; a dataset for b whose name says nothing, beside a square; scales or parameters beside any other array. Read now, and refused before: R's `write.table`, an A under pandas' heading, the indices `0,1,2` on one line, and load cases on lines whose first entries rise.
 
-**Still read as data:** a column of coordinates, and node numbers that repeat irregularly under no heading that says so. Nothing tells them from loads.
+**Still read as data:** a column of coordinates, node numbers that repeat irregularly under no heading that says so, and the index 0 before parameters on a single line without a heading. Sound files look the same.
 
 **Tests.** `Tables.*` in `file_dialects_test.cpp`, and `test_doubtful_files.py`.
 
