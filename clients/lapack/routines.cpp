@@ -7,7 +7,6 @@
 #include <cmath>
 #include <complex>
 #include <limits>
-#include <numeric>
 #include <vector>
 
 #include "clients/c/calls/farsolve_calls.h"
@@ -15,7 +14,6 @@
 #include "clients/stand_in/conventions.hpp"
 #include "clients/stand_in/driver.hpp"
 #include "clients/stand_in/factors.hpp"
-#include "clients/stand_in/local_verdict.hpp"
 #include "clients/stand_in/room.hpp"
 
 namespace farsolve::lapack {
@@ -27,9 +25,7 @@ using In = const void*;                // an integer
 using Out = void*;                     // one or more
 constexpr std::size_t kOneLetter = 1;  // Fortran passes a text's length after all the arguments
 
-// Nothing, if A is left to the real library.
-std::optional<int> send_and_factor(const char* name, const farsolve_array& a, Marks marks,
-                                   farsolve_job& job) {
+int send_and_factor(const char* name, const farsolve_array& a, Marks marks, farsolve_job& job) {
   const bool is_real = a.type == FARSOLVE_REAL || a.type == FARSOLVE_REAL_SINGLE;
   RoomWait room(name, a.rows);
   for (int rounds = 0;; ::sleep(1)) {
@@ -42,7 +38,7 @@ std::optional<int> send_and_factor(const char* name, const farsolve_array& a, Ma
     if (code == FARSOLVE_OK) code = farsolve_lu_factor(job, a);
     if (code == FARSOLVE_OK) return code;
     const RoomWait::Advice advice = room.after(code, marks);
-    if (advice == RoomWait::Advice::factor_here) return std::nullopt;
+    if (advice == RoomWait::Advice::give_up) return FARSOLVE_FAILED;
     if (advice == RoomWait::Advice::try_again) continue;
     const bool waits = is_outage(code) && Factors::were_ever_held();
     if (!waits && ((!is_outage(code) && !is_over_quota(code)) || ++rounds == kRounds))
@@ -51,21 +47,24 @@ std::optional<int> send_and_factor(const char* name, const farsolve_array& a, Ma
   }
 }
 
-// Returns INFO, or likewise nothing. A is the third argument.
-std::optional<int64_t> factor(const RealRoutine& real, const farsolve_array& a, Out pivots) {
+struct Factored {
+  int64_t info;
+  std::shared_ptr<Factors> pin;  // which no other thread's want of room can end
+};
+
+// A is the third argument.
+Factored factor(const RealRoutine& real, const farsolve_array& a, Out pivots) {
   Factors::release_superseded();
   for (int64_t i = 0; i < a.rows; ++i) real.integers.write(pivots, 1, i);
   const Marks marks = Marks::fresh();
   farsolve_job job = 0;
-  const std::optional<int> sent = send_and_factor(real.name, a, marks, job);
-  if (!sent) return farsolve_close(job), std::nullopt;
+  int code = send_and_factor(real.name, a, marks, job);
   bool is_negative = false;
-  int code = Factors::read_sign(real.name, job, *sent, is_negative);
+  code = Factors::read_sign(real.name, job, code, is_negative);
   if (code == FARSOLVE_OK) real.integers.write(pivots, first_pivot(a.rows, is_negative));
   code = Factors::secure(real.name, job, code);
   const bool is_to_blame = code == FARSOLVE_INVALID && !is_finite(a);
-  Factors::conclude(code, marks, a, a.rows, job);
-  return is_to_blame ? -3 : info_for(code);
+  return {is_to_blame ? -3 : info_for(code), Factors::conclude(code, marks, a, a.rows, job)};
 }
 
 std::shared_ptr<Factors> factors_in(const char* name, const farsolve_array& a) {
@@ -83,12 +82,6 @@ int64_t solve(const char* name, char trans, const farsolve_array& a, int positio
   const int64_t info = !factors ? -position : !is_finite(b) ? -(position + 3) : info_for(code);
   fill_with_nans(b);
   return info;
-}
-
-Piece whole(const farsolve_array& a) {
-  Piece piece{a, std::vector<int64_t>(a.rows), std::vector<int64_t>(a.cols)};
-  std::iota(piece.rows.begin(), piece.rows.end(), 0), std::iota(piece.cols.begin(), piece.cols.end(), 0);
-  return piece;
 }
 
 // Every INFO of ours leaves through here.
@@ -113,14 +106,11 @@ struct Routines {
   using Real = decltype(std::abs(T()));
 
   RealRoutine real;
-  Team alone = {};
 
   void gesv(In n, In nrhs, T* a, In lda, Out pivots, T* b, In ldb, Out info) const {
     const farsolve_array matrix = array(a, n, n, lda), loads = array(b, n, nrhs, ldb);
     if (!is_large(matrix) || !is_legal(loads)) return real(n, nrhs, a, lda, pivots, b, ldb, info);
-    const std::optional<int64_t> factored = factor(real, matrix, pivots);
-    if (!factored) return report(real, info, factor_here(matrix, pivots, loads));
-    int64_t outcome = *factored;
+    auto [outcome, pin] = factor(real, matrix, pivots);
     // LAPACK solves nearly all that we call singular, so a program that ignores INFO would take B for x.
     if (outcome != 0) fill_with_nans(loads);
     if (outcome == 0 && loads.cols > 0) outcome = solve(real.name, 'N', matrix, 3, loads);
@@ -135,10 +125,7 @@ struct Routines {
     // verdict may refuse as too rough, and would take their NaNs for convergence.
     if (!is_large(matrix) || real.is_for_numpy || real.is_for_mixed_precision)
       return real(m, n, a, lda, pivots, info);
-    const std::optional<int64_t> outcome = factor(real, matrix, pivots);
-    report(real, info,
-           outcome ? *outcome
-                   : factor_here(matrix, pivots, farsolve_col_major(kType, a, matrix.rows, 0, matrix.rows)));
+    report(real, info, factor(real, matrix, pivots).info);
   }
 
   void getrs(const char* trans, In n, In nrhs, T* a, In lda, In pivots, T* b, In ldb, Out info) const {
@@ -150,12 +137,8 @@ struct Routines {
                     : !is_legal(loads)           ? 8
                                                  : 0;
     real.integers.write(info, -bad);  // OpenBLAS only prints it
-    if (bad == 0 && loads.cols > 0) {
-      // This comes first, since a triangular matrix that was once refused is its own factor.
-      if (is_large(lu) && were_any_judged(alone) && were_judged(alone, lu, swaps_in(pivots, lu.rows)))
-        return report(real, info, solve_here(*trans, lu, pivots, loads));
-      if (is_marked(lu)) return report(real, info, solve(real.name, *trans, lu, 4, loads));
-    }
+    if (bad == 0 && loads.cols > 0 && is_marked(lu))
+      return report(real, info, solve(real.name, *trans, lu, 4, loads));
     real(trans, n, nrhs, a, lda, pivots, b, ldb, info, kOneLetter);
   }
 
@@ -199,65 +182,6 @@ struct Routines {
   RealRoutine real_one(const char* routine) const {
     RealRoutine found = RealRoutine::find((*real.name + std::string(routine)).c_str(), real.caller);
     return found.name = real.name, found;
-  }
-
-  std::vector<int64_t> swaps_in(In pivots, int64_t n) const {
-    std::vector<int64_t> swaps(n);
-    for (int64_t i = 0; i < n; ++i)
-      swaps[i] = real.integers.read(static_cast<const char*>(pivots) + i * real.integers.bytes) - 1;
-    return swaps;
-  }
-
-  // `a` is the program's array, and may be the factors themselves. These integers suit either width.
-  RealLu real_lu(const farsolve_array& a, const farsolve_array& factors, In pivots,
-                 std::vector<T>& work) const {
-    work.resize(a.rows * RealLu::kColumns);
-    return {real.name,
-            alone,
-            whole(a),
-            swaps_in(pivots, a.rows),
-            whole(farsolve_col_major(kType, work.data(), a.rows, RealLu::kColumns, a.rows)),
-            [factors, pivots, x = work.data(), getrs = real_one("getrs")](char trans, int64_t columns) {
-              int64_t unused = 0;
-              getrs(&trans, &factors.rows, &columns, factors.data, &factors.col_stride, pivots, x,
-                    &factors.rows, &unused, kOneLetter);
-            }};
-  }
-
-  // These two return INFO. A is the third argument of this one, and B the sixth.
-  int64_t factor_here(const farsolve_array& a, Out pivots, const farsolve_array& b) const {
-    const int64_t n = a.rows;
-    T* const array = static_cast<T*>(a.data);
-    int code = FARSOLVE_FAILED;
-    try {
-      check_room_for_copy(a);
-      std::vector<T> copy(n * n), work;
-      for (int64_t j = 0; j < n; ++j) std::copy_n(array + j * a.col_stride, n, &copy[j * n]);
-      const farsolve_array factors = farsolve_col_major(kType, copy.data(), n, n, n);
-      int64_t info = 0;
-      if (is_finite(a)) real_one("getrf")(&n, &n, copy.data(), &n, pivots, &info);
-      code = judge_and_solve(real_lu(a, factors, pivots, work), info != 0, whole(b), b.cols, [&] {
-        for (int64_t j = 0; j < n; ++j) std::copy_n(&copy[j * n], n, array + j * a.col_stride);
-      });
-    } catch (const std::bad_alloc&) {
-      say(real.name, c_library::kOutOfMemory);
-    }
-    if (code == FARSOLVE_OK) return 0;
-    fill_with_nans(b);
-    Factors::conclude(FARSOLVE_UNAVAILABLE, {}, a, n, 0);  // so that no later call takes it for factors
-    return code != FARSOLVE_INVALID ? info_for(code) : is_finite(a) ? -6 : -3;
-  }
-
-  int64_t solve_here(char trans, const farsolve_array& lu, In pivots, const farsolve_array& b) const {
-    int code = FARSOLVE_FAILED;
-    try {
-      std::vector<T> work;
-      code = solve_and_judge(real_lu(lu, lu, pivots, work), trans, whole(b), b.cols);
-    } catch (const std::bad_alloc&) {
-      say(real.name, c_library::kOutOfMemory);
-    }
-    if (code != FARSOLVE_OK) fill_with_nans(b);
-    return code == FARSOLVE_INVALID ? -7 : info_for(code);
   }
 
   // By LAPACK's own estimator, which asks for some five solves. The job's condition is of the scaled matrix.

@@ -25,13 +25,11 @@ class CollectiveSolve {
   CollectiveSolve(const Grid& grid, const Submatrix& a, const Submatrix& b, const char* name)
       : grid_(grid), a_(a), b_(b), name_(name) {}
 
-  // These two return INFO. The first is p?gesv, or for a b without columns p?getrf. It returns nothing if A
-  // is left to the real library.
-  std::optional<int> factor_and_solve() {
+  // These two return INFO. The first is p?gesv, or for a b without columns p?getrf.
+  int factor_and_solve() {
     if (b_.cols > 0) keep_ = read_keep();
     int code = grid_.largest(make_room_for_b() ? FARSOLVE_OK : FARSOLVE_FAILED);
     if (code == FARSOLVE_OK) exchange_b(Way::to_root), code = send();
-    if (grid_.largest(trouble_ == Trouble::own_pins)) return farsolve_close(job_), std::nullopt;
     if (code == FARSOLVE_OK && b_.cols > 0) code = agree(grid_.is_root() ? download() : FARSOLVE_OK);
     code = grid_.largest(grid_.is_root() ? Factors::read_sign(name_, job_, code, is_negative_) : FARSOLVE_OK);
     is_negative_ = grid_.largest(is_negative_);
@@ -61,7 +59,7 @@ class CollectiveSolve {
  private:
   static constexpr int kLongestRun = 128;
   enum class Way { to_root, from_root };
-  enum class Trouble { none, room, outage, passing, lasting, own_pins };
+  enum class Trouble { none, room, outage, passing, lasting };
 
   // The root's, since a launcher may not pass the variable on to every process.
   std::string read_keep() const {
@@ -83,7 +81,7 @@ class CollectiveSolve {
       // An outage that is waited out uses up no round, since what it has lost must then be sent again.
       const bool waits = trouble == Trouble::room || (trouble == Trouble::outage && b_.cols == 0 &&
                                                       grid_.largest(Factors::were_ever_held()));
-      if (code == FARSOLVE_OK || trouble >= Trouble::lasting || (!waits && ++rounds == kRounds)) return code;
+      if (code == FARSOLVE_OK || trouble == Trouble::lasting || (!waits && ++rounds == kRounds)) return code;
       if (grid_.is_root() && trouble != Trouble::room) say("trying again, and sending whatever is missing");
       if (code != FARSOLVE_INCOMPLETE) ::sleep(1);
     }
@@ -106,8 +104,9 @@ class CollectiveSolve {
     constexpr int kFinal = 100;
     if (code == FARSOLVE_OK) return grid_.largest(code) % kFinal;
     if (const RoomWait::Advice advice = room_.after(code, marks_); advice != RoomWait::Advice::none) {
-      trouble_ = advice == RoomWait::Advice::try_again ? Trouble::room : Trouble::own_pins;
-      return grid_.largest(code) % kFinal;
+      const bool gives_up = advice == RoomWait::Advice::give_up;
+      trouble_ = gives_up ? Trouble::lasting : Trouble::room;
+      return grid_.largest(gives_up ? kFinal + FARSOLVE_FAILED : code) % kFinal;
     }
     say(farsolve_message());
     const bool passing =

@@ -5,7 +5,6 @@
 #include <cstdint>
 
 #include "clients/stand_in/marks.hpp"
-#include "clients/stand_in/team.hpp"
 
 extern "C" {
 void Cblacs_gridinfo(int context, int* rows, int* columns, int* row, int* column);
@@ -13,9 +12,6 @@ void Cigamx2d(int context, const char* scope, const char* topology, int m, int n
               int* columns, int ldi, int to_row, int to_column);
 void Cdgsum2d(int context, const char* scope, const char* topology, int m, int n, double* a, int lda,
               int to_row, int to_column);
-// Used only once a shared ScaLAPACK has taken over, which needs them itself. No other program must have them.
-[[gnu::weak]] void Cdgesd2d(int context, int m, int n, double* a, int lda, int to_row, int to_column);
-[[gnu::weak]] void Cdgerv2d(int context, int m, int n, double* a, int lda, int from_row, int from_column);
 void Cdgebs2d(int context, const char* scope, const char* topology, int m, int n, double* a, int lda);
 void Cdgebr2d(int context, const char* scope, const char* topology, int m, int n, double* a, int lda,
               int from_row, int from_column);
@@ -35,40 +31,23 @@ struct Descriptor {
 };
 
 // The processes of one call. The one at (0, 0) is the root.
-class Grid final : public stand_in::Team {
+class Grid {
  public:
   explicit Grid(int context) : context_(context) { Cblacs_gridinfo(context, &rows, &cols, &row, &col); }
 
-  bool is_root() const override { return row == 0 && col == 0; }
-  bool is_alone() const override { return rows * cols == 1; }
+  bool is_root() const { return row == 0 && col == 0; }
   // Of numbers that are not negative. No process goes on before all have come here.
-  int largest(int number) const override {
+  int largest(int number) const {
     Cigamx2d(context_, "All", " ", 1, 1, &number, 1, nullptr, nullptr, -1, -1, -1);
     return number;
   }
   void sum_at_root(double* numbers, int count) const {
     Cdgsum2d(context_, "All", " ", count, 1, numbers, count, 0, 0);
   }
-  void broadcast(double* numbers, int count) const override {
+  void broadcast(double* numbers, int count) const {
     if (rows * cols == 1) return;
     is_root() ? Cdgebs2d(context_, "All", " ", count, 1, numbers, count)
               : Cdgebr2d(context_, "All", " ", count, 1, numbers, count, 0, 0);
-  }
-  // BLACS cannot add such numbers, but carries their bytes.
-  void fold_at_root(std::span<long double> numbers, Fold fold) const override {
-    std::array<long double, 1024> theirs;
-    for (int process = 1; process < rows * cols; ++process) {
-      for (std::size_t first = 0; first < numbers.size(); first += theirs.size()) {
-        const std::span some = numbers.subspan(first, std::min(theirs.size(), numbers.size() - first));
-        const int count = int(some.size_bytes() / sizeof(double));
-        if (process == row * cols + col)
-          Cdgesd2d(context_, count, 1, reinterpret_cast<double*>(some.data()), count, 0, 0);
-        if (!is_root()) continue;
-        Cdgerv2d(context_, count, 1, reinterpret_cast<double*>(theirs.data()), count, process / cols,
-                 process % cols);
-        std::ranges::transform(some, theirs, some.begin(), fold);
-      }
-    }
   }
 
   int rows = -1, cols = -1, row = -1, col = -1;
@@ -96,11 +75,6 @@ struct Share {
   }
   int64_t first_local() const { return held_below(begin); }
   int64_t end_local() const { return held_below(begin + count); }
-  std::vector<int64_t> indices() const {
-    std::vector<int64_t> all;
-    for (int64_t local = first_local(); local < end_local(); ++local) all.push_back(index_of(local));
-    return all;
-  }
 
   // The submatrix may begin inside a tile.
   std::array<StepRange, 2> stretches() const {
@@ -133,10 +107,6 @@ struct Submatrix {
     return farsolve_col_major(type, at(down.first_local(), across.first_local()),
                               down.end_local() - down.first_local(),
                               across.end_local() - across.first_local(), layout.leading);
-  }
-
-  stand_in::Piece piece(const Grid& grid) const {
-    return {share(grid), row_share(grid).indices(), col_share(grid).indices()};
   }
 
   stand_in::MarkedArray marked_share(const Grid& grid) const {

@@ -1,12 +1,12 @@
 // p?gesv, p?getrf and p?getrs with ScaLAPACK's arguments, on factors that the cluster holds. p?getri and
 // p?gecon refuse those. Small orders, and factors of ScaLAPACK's own, go to its own routines.
 
+#include <dlfcn.h>
+
 #include <limits>
 
 #include "clients/scalapack/collective_solve.hpp"
-#include "clients/scalapack/real_scalapack.hpp"
 #include "clients/stand_in/driver.hpp"
-#include "clients/stand_in/linkage.hpp"
 
 namespace farsolve::scalapack {
 namespace {
@@ -15,6 +15,16 @@ using namespace stand_in;
 
 using In = const int&;  // Fortran takes everything by reference
 using Any = void*;
+
+// ScaLAPACK's routine of that name, which ours may hide.
+void* hidden(const char* name) { return ::dlsym(RTLD_NEXT, (std::string(name) + '_').c_str()); }
+
+template <class... Arguments>
+void pass_on(const char* name, Arguments... arguments) {
+  void* const theirs = hidden(name);
+  if (!theirs) end_program(name, "ScaLAPACK's own routine is needed; link ScaLAPACK as a shared library");
+  reinterpret_cast<void (*)(Arguments...)>(theirs)(arguments...);
+}
 
 Submatrix submatrix(const char* routine, double* local, int row, int col, int rows, int cols,
                     const int* descriptor) {
@@ -32,26 +42,6 @@ int check_arguments(const char* name, const Grid& grid, const Submatrix& a, cons
   return -bad;
 }
 
-// A static ScaLAPACK has no routine left to take A. But it has none that calls ours either, so the program's
-// symbols show whether it can ever use an earlier matrix.
-bool unpin_what_cannot_be_used(const char* name, const Grid& grid) {
-  const bool may_solve = grid.largest(is_named_by_program("pdgetrs_") || is_named_by_program("pzgetrs_"));
-  if (grid.is_root()) {
-    say(name, may_solve ? "for that, ScaLAPACK must be linked as a shared library"
-                        : "ScaLAPACK is static, and the program has no p?getrs, so its pins end instead");
-  }
-  if (!may_solve) Factors::unpin_all();
-  return !may_solve;
-}
-
-// Returns INFO. A is the third argument.
-int factor_here(const char* name, const Grid& grid, const Submatrix& a, int* pivots, const Submatrix& b) {
-  const int code = RealScalapack(name, grid, a).factor_and_solve(pivots, b);
-  if (code == FARSOLVE_OK) return 0;
-  Factors::conclude(FARSOLVE_UNAVAILABLE, {}, a.marked_share(grid), a.rows, 0);
-  return code != FARSOLVE_INVALID ? info_for(code) : grid.largest(!is_finite(a.share(grid))) ? -3 : -8;
-}
-
 // With a b that has no columns, this is p?getrf. Returns INFO.
 int gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) {
   if (a.layout.has_wide_integers())
@@ -59,22 +49,14 @@ int gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) 
   const Grid grid(a.layout.context);
   if (grid.row < 0) return -602;
   if (const int info = check_arguments(name, grid, a, b, 1); info != 0 || a.rows == 0) return info;
-  std::optional<CollectiveSolve> solve(std::in_place, grid, a, b, name);
-  std::optional<int> outcome = solve->factor_and_solve();
-  if (!outcome && hidden(name)) {
-    outcome = factor_here(name, grid, a, pivots, b);
-    if (outcome == 0) return 0;
-  }
-  if (!outcome && unpin_what_cannot_be_used(name, grid))
-    outcome = solve.emplace(grid, a, b, name).factor_and_solve();
-  if (!outcome) Factors::conclude(FARSOLVE_UNAVAILABLE, {}, a.marked_share(grid), a.rows, 0);
-  const int info = outcome.value_or(kInfoFailed);
+  CollectiveSolve solve(grid, a, b, name);
+  const int info = solve.factor_and_solve();
   // ScaLAPACK solves nearly all that we refuse, so a program that ignores INFO would take B for x.
   if (info != 0) fill_with_nans(b.share(grid));
   const Share rows = a.row_share(grid);
   std::fill(pivots + rows.first_local(), pivots + rows.end_local(), a.first_row);
   if (info == 0 && rows.index_of(rows.first_local()) == 0)
-    pivots[rows.first_local()] += first_pivot(a.rows, solve->is_negative()) - 1;
+    pivots[rows.first_local()] += first_pivot(a.rows, solve.is_negative()) - 1;
   return info;
 }
 
@@ -131,22 +113,6 @@ bool is_small(const char* name, int n, const int* descriptor, int64_t usual_from
   return grid.row < 0 ? is_so_here : grid.largest(grid.is_root() && is_so_here);
 }
 
-// With factors that factor_here() has left. Returns INFO, or nothing for any others.
-std::optional<int> solve_here(const char* name, char trans, const Submatrix& a, const int* pivots,
-                              const Submatrix& b) {
-  if (a.layout.has_wide_integers()) return std::nullopt;
-  const Grid grid(a.layout.context);
-  if (grid.row < 0 || !were_any_judged(grid) || grid.largest(a.rows <= 0 || a.bad_argument(grid, 1) != 0))
-    return std::nullopt;
-  const std::vector<int64_t> swaps = read_swaps(grid, a, pivots);
-  if (!were_judged(grid, a.share(grid), swaps) || !is_one_of(trans, "NTCntc")) return std::nullopt;
-  if (const int info = check_arguments(name, grid, a, b, 2); info != 0 || b.cols == 0) return info;
-  const int code = RealScalapack(name, grid, a).solve(trans, swaps, b);
-  const int info = code == FARSOLVE_INVALID ? -9 : info_for(code);
-  if (info != 0) fill_with_nans(b.share(grid)), Driver::hear(info);
-  return info;
-}
-
 // One of ScaLAPACK's routines that call ours and drop their INFO.
 void drive(const char* name, int& info, auto... arguments) {
   const Driver driver;
@@ -176,13 +142,10 @@ void drive(const char* name, int& info, auto... arguments) {
   void p##getrs_(const char* trans, In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv,     \
                  double* b, In ib, In jb, const int* descb, int& info) {                                     \
     const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                              \
-    const Submatrix loads = submatrix(#p, b, ib, jb, n, nrhs, descb);                                        \
-    auto outcome = solve_here(#p "getrs", *trans, lu, ipiv, loads);                                          \
-    if (!outcome && is_marked(lu)) outcome = getrs(#p "getrs", *trans, lu, loads);                           \
-    if (!outcome)                                                                                            \
+    if (!is_marked(lu))                                                                                      \
       return pass_on(#p "getrs", trans, &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info,      \
                      sizeof *trans);                                                                         \
-    info = *outcome;                                                                                         \
+    info = getrs(#p "getrs", *trans, lu, submatrix(#p, b, ib, jb, n, nrhs, descb));                          \
   }                                                                                                          \
   void p##getri_(In n, double* a, In ia, In ja, const int* desca, int* ipiv, void* work, In lwork,           \
                  void* more, In lmore, int& info) {                                                          \

@@ -17,7 +17,7 @@ namespace {
 constexpr int64_t kLongestUnseen = 64;
 
 std::atomic<bool> has_held_any = false, has_failed = false;
-std::atomic<int64_t> factorisations = 0, pins_ended = 0;
+std::atomic<int64_t> factorisations = 0;
 std::mutex table_mutex;
 // They are never destroyed: other threads may outlive main(), and libfarsolve unpins what is left.
 auto& table = *new std::map<uint64_t, std::shared_ptr<Factors>>;  // by key
@@ -55,7 +55,7 @@ Factors::Factors(const farsolve_array& a, int64_t n, farsolve_job handle)
       used_at_(factorisations.load()) {}
 
 Factors::~Factors() {
-  if (process_ == ::getpid()) farsolve_close(handle_), ++pins_ended;
+  if (process_ == ::getpid()) farsolve_close(handle_);
 }
 
 int Factors::secure(const char* routine, farsolve_job handle, int code, bool pin_outlasts_program) {
@@ -74,12 +74,12 @@ int Factors::read_sign(const char* routine, farsolve_job handle, int code, bool&
   return code;
 }
 
-void Factors::conclude(int code, Marks marks, const MarkedArray& a, int64_t n, farsolve_job handle) {
+std::shared_ptr<Factors> Factors::conclude(int code, Marks marks, const MarkedArray& a, int64_t n,
+                                           farsolve_job handle) {
   if (code == FARSOLVE_OK) {
     has_held_any = true;
     marks.put_in(a);  // first, or another thread could find them gone
-    if (handle) enter(marks, a, n, handle);
-    return;
+    return handle ? enter(marks, a, n, handle) : nullptr;
   }
   if (is_saved(code)) {
     Marks().put_in(a);
@@ -90,6 +90,7 @@ void Factors::conclude(int code, Marks marks, const MarkedArray& a, int64_t n, f
     if (handle && code != FARSOLVE_UNAVAILABLE && code != FARSOLVE_CONFLICT) farsolve_delete(handle);
   }
   farsolve_close(handle);
+  return nullptr;
 }
 
 std::shared_ptr<Factors> Factors::enter(Marks marks, const farsolve_array& a, int64_t n,
@@ -127,13 +128,13 @@ std::shared_ptr<Factors> Factors::find(const char* routine, Marks marks, const f
   return factors;
 }
 
-void Factors::release_superseded() try {
+void Factors::release_superseded(Effort effort) try {
   const int64_t now = ++factorisations;
   const auto all = (std::lock_guard(table_mutex), table);
   for (const auto& entry : all) {
     const Marks marks{entry.first};
     const Factors& factors = *entry.second;
-    const Finding found = search_memory(factors.footprint_,
+    const Finding found = search_memory(factors.footprint_, effort,
                                         [&](uint64_t bytes) { return marks.include(factors.type_, bytes); });
     if (found == Finding::present || (found == Finding::unknown && now - factors.used_at_ <= kLongestUnseen))
       continue;
@@ -154,8 +155,6 @@ int64_t Factors::pinned_entries() {
   for (const auto& [key, factors] : table) entries += factors->n_ * factors->n_;
   return entries;
 }
-
-int64_t Factors::ended_pins() { return pins_ended; }
 
 void Factors::discard(const farsolve_array& a) {
   if (!Marks::begin(a)) return;

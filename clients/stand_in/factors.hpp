@@ -29,18 +29,18 @@ class Factors {
   // Likewise. Sets whether the matrix is real, and has a negative determinant.
   static int read_sign(const char* routine, farsolve_job handle, int code, bool& is_negative);
   // For every process, with the code of secure() and its share of A. Takes over `handle`, which is 0 in the
-  // others.
-  static void conclude(int code, Marks marks, const MarkedArray& a, int64_t n, farsolve_job handle);
+  // others. The matrix is pinned for at least as long as the result lives.
+  static std::shared_ptr<Factors> conclude(int code, Marks marks, const MarkedArray& a, int64_t n,
+                                           farsolve_job handle);
   // Whether conclude() has left `a`, so that it has no factors.
   static bool stands_in(const farsolve_array& a);
   // For marks that are all of `a`. Says why, if they stand for no matrix of that order and type.
   static std::shared_ptr<Factors> find(const char* routine, Marks marks, const farsolve_array& a, int64_t n);
   // Unpins those whose marks have left the memory.
-  static void release_superseded();
+  static void release_superseded(Effort effort = Effort::little);
   // For a program that has no call to use them with.
   static void unpin_all();
   static int64_t pinned_entries();
-  static int64_t ended_pins();
   // Deletes a matrix whose marks the program will never see.
   static void discard(const farsolve_array& a);
   // Then the program is set up rightly and well under way, and its factorisations wait through any outage.

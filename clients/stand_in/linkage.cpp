@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 
+#include <algorithm>
 #include <span>
 
 namespace farsolve::stand_in {
@@ -42,18 +43,20 @@ std::vector<std::string_view> Linkage::names(int tag) const {
   return names;
 }
 
-bool is_named_by_program(std::string_view symbol) {
-  static constexpr char kOurs = 0;
-  struct Search {
-    Linkage ours;
-    std::string_view symbol;
-  } search{Linkage(&kOurs), symbol};
-  const auto names_it = [](dl_phdr_info* loaded, std::size_t, void* wanted) -> int {
-    const auto& [ours, name] = *static_cast<Search*>(wanted);
-    const Linkage other(*loaded);
-    return other != ours && other.mentions(name);
+bool program_may_use_factors() {
+  static constexpr std::string_view kRoutines[] = {"getrs", "getri", "gecon", "gerfs", "gesvx"};
+  // These have such routines, and call them only if they are asked to.
+  static constexpr std::string_view kSuppliers[] = {"libfarsolve", "liblapack",    "libscalapack",
+                                                    "libopenblas", "libflexiblas", "libblas.",
+                                                    "libblas64.",  "libmkl"};
+  const auto may_use = [](dl_phdr_info* loaded, std::size_t, void*) -> int {
+    const std::string_view path = loaded->dlpi_name, file = path.substr(path.rfind('/') + 1);
+    if (std::ranges::any_of(kSuppliers, [&](auto name) { return file.starts_with(name); })) return false;
+    const Linkage linked(*loaded);
+    return (path.empty() && linked.mentions("dlsym")) ||
+           std::ranges::any_of(kRoutines, [&](auto name) { return linked.mentions(name); });
   };
-  return ::dl_iterate_phdr(names_it, &search) != 0;
+  return ::dl_iterate_phdr(may_use, nullptr) != 0;
 }
 
 }  // namespace farsolve::stand_in

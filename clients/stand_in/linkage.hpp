@@ -32,7 +32,8 @@ class Linkage {
   const Entry* entries_ = nullptr;
 };
 
-// Or by any of its libraries but this one.
-bool is_named_by_program(std::string_view symbol);
+// Whether the program may call a routine that uses factors: it or one of its libraries names one, or it looks
+// routines up, as an interpreter does.
+bool program_may_use_factors();
 
 }  // namespace farsolve::stand_in

@@ -69,7 +69,7 @@ Finding search_within(uintptr_t begin, uintptr_t end, int64_t stride, int64_t& l
   return lacking <= 0 ? Finding::present : Finding::absent;
 }
 
-Finding search_everywhere(const Footprint& array, int64_t stride, int64_t lacking,
+Finding search_everywhere(const Footprint& array, Effort effort, int64_t stride, int64_t lacking,
                           const std::function<bool(uint64_t)>& is_part) {
   std::vector<Mapping> mappings = own_mappings();
   // One mapping has much of a copy, or the copy fills several.
@@ -78,7 +78,7 @@ Finding search_everywhere(const Footprint& array, int64_t stride, int64_t lackin
   });
   int64_t samples = 0;
   for (const Mapping& each : mappings) samples += each.size() / stride;
-  if (mappings.empty() || samples > kMostSamples) return Finding::unknown;
+  if (mappings.empty() || (effort == Effort::little && samples > kMostSamples)) return Finding::unknown;
   for (const Mapping& each : mappings) {
     const Finding found = search_within(each.begin, each.end, stride, lacking, is_part);
     if (found != Finding::absent) return found;
@@ -88,7 +88,7 @@ Finding search_everywhere(const Footprint& array, int64_t stride, int64_t lackin
 
 }  // namespace
 
-Finding search_memory(const Footprint& array, const std::function<bool(uint64_t)>& is_part) {
+Finding search_memory(const Footprint& array, Effort effort, const std::function<bool(uint64_t)>& is_part) {
   const int64_t stride = array.line_bytes / 2 / sizeof(uint64_t) * sizeof(uint64_t);
   if (stride == 0 || array.bytes == 0) return Finding::unknown;
   const auto origin = reinterpret_cast<uintptr_t>(array.origin);
@@ -98,7 +98,7 @@ Finding search_memory(const Footprint& array, const std::function<bool(uint64_t)
   Finding found = search_within(origin, origin + array.bytes, stride, lacking, is_part);
   // Twice, since another thread may move it to where the first search has been.
   for (int round = 0; round < 2 && found == Finding::absent; ++round)
-    found = search_everywhere(array, stride, enough, is_part);
+    found = search_everywhere(array, effort, stride, enough, is_part);
   return found;
 }
 

@@ -4,6 +4,7 @@
 
 #include "clients/stand_in/conventions.hpp"
 #include "clients/stand_in/factors.hpp"
+#include "clients/stand_in/linkage.hpp"
 #include "src/core/api/short_disks.hpp"
 
 namespace farsolve::stand_in {
@@ -11,11 +12,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The second is ample for the workers to hear of a pin's end.
-constexpr auto kTimeToConfirm = 3s, kTimeToFree = 12s;
-
-// A wait that was in vain is not repeated until another of the program's pins has ended.
-std::atomic<int64_t> ended_when_full = -1;
+// The first is as long as any wait for a quota. The second is ample for the workers to hear of a pin's end.
+constexpr auto kTimeToConfirm = 8s, kTimeToFree = 12s;
 
 void withdraw(Marks marks) {
   farsolve_job job = 0;
@@ -24,30 +22,39 @@ void withdraw(Marks marks) {
 
 }  // namespace
 
+void RoomWait::end_needless_pins() {
+  if (std::exchange(has_looked_at_pins_, true)) return;
+  program_may_use_factors() ? Factors::release_superseded(Effort::any) : Factors::unpin_all();
+}
+
 RoomWait::Advice RoomWait::beside_own_pins(Clock::duration patience, Marks marks) {
-  const int64_t ended = Factors::ended_pins();
   if (!stuck_since_) stuck_since_ = Clock::now();
-  if (ended != ended_when_full && Clock::now() - *stuck_since_ < patience) return Advice::try_again;
+  if (Clock::now() - *stuck_since_ < patience) return Advice::try_again;
   say(routine_,
-      "the cluster has no room for A beside the matrices that are pinned, this program's among them, so A is "
-      "left to the real library. Free or reuse the arrays of factors that the program no longer needs, or "
-      "delete other jobs");
+      "the cluster has no room for A beside the matrices that are pinned, this program's among them, and A "
+      "is as it was. Free or reuse the arrays of factors that the program no longer needs, delete other "
+      "jobs, "
+      "or set FARSOLVE_FROM_N above the order of A to factor it here");
   withdraw(marks);
-  ended_when_full = ended;
-  return Advice::factor_here;
+  return Advice::give_up;
 }
 
 RoomWait::Advice RoomWait::after(int code, Marks marks) {
-  const char* const message = farsolve_message();
-  if (is_over_quota(code) && std::strstr(message, "kept matrices"))
-    return Factors::pinned_entries() > 0 ? beside_own_pins(kTimeToConfirm, marks) : Advice::none;
-  if (code != FARSOLVE_UNAVAILABLE || !std::strstr(message, kNoRoomYet))
-    return stuck_since_.reset(), Advice::none;
+  const std::string message = farsolve_message();  // the end of a pin is another call
+  const auto says = [&](std::string_view words) { return message.find(words) != message.npos; };
+  if (is_over_quota(code) && says("kept matrices")) {
+    if (Factors::pinned_entries() == 0) return Advice::none;
+    end_needless_pins();
+    return beside_own_pins(kTimeToConfirm, marks);
+  }
+  if (code != FARSOLVE_UNAVAILABLE || !says(kNoRoomYet)) return stuck_since_.reset(), Advice::none;
 
-  if (!std::exchange(has_spoken_, true)) say(routine_, message);
-  // Smaller pins are not what is in the way, and those of others may end.
-  if (std::strstr(message, kFilledByPins) && 4 * Factors::pinned_entries() >= n_ * n_)
-    return beside_own_pins(kTimeToFree, marks);
+  if (!std::exchange(has_spoken_, true)) say(routine_, message.c_str());
+  if (says(kFilledByPins)) {
+    end_needless_pins();
+    // Smaller pins are not what is in the way, and those of others may end.
+    if (4 * Factors::pinned_entries() >= n_ * n_) return beside_own_pins(kTimeToFree, marks);
+  }
   return stuck_since_.reset(), Advice::try_again;
 }
 

@@ -8,11 +8,11 @@
 namespace farsolve::stand_in {
 
 // One factorisation's wait for room, on the disks or in the quota. The program's own pins may be what takes
-// it, and the program cannot end them while it waits. They hold the only copies, and never give way: the
-// real library then factors the new matrix.
+// it, and the program cannot end them while it waits. They hold the only copies, and give way only if the
+// program cannot use them again. Otherwise the call fails.
 class RoomWait {
  public:
-  enum class Advice { none, try_again, factor_here };
+  enum class Advice { none, try_again, give_up };
 
   RoomWait(const char* routine, int64_t n) : routine_(routine), n_(n) {}
   // Given the code of this thread's latest call. Unless the advice is none, it has said what there is to say.
@@ -21,12 +21,13 @@ class RoomWait {
  private:
   using Clock = std::chrono::steady_clock;
 
+  void end_needless_pins();
   Advice beside_own_pins(Clock::duration patience, Marks marks);
 
   const char* const routine_;
   const int64_t n_;
   std::optional<Clock::time_point> stuck_since_;
-  bool has_spoken_ = false;
+  bool has_spoken_ = false, has_looked_at_pins_ = false;
 };
 
 }  // namespace farsolve::stand_in

@@ -67,52 +67,12 @@ def test_pdgesv_goes_by_the_roots_variables_if_the_launcher_does_not_pass_them_o
     assert run(kept_arrays, script, FARSOLVE_CONFIG=new_user(cluster).config).stdout.startswith(TWO_MATRICES)
 
 
-@pytest.mark.parametrize("short", ["disks", "quota"])
-def test_a_loop_of_pdgesv_over_arrays_that_it_keeps_goes_on(new_cluster: NewCluster, kept_arrays: Path,
-                                                            short: str) -> None:
-    cluster = new_cluster(workers=4, settings={"disk_mb": 30})
-    user = cluster if short == "disks" else new_user(cluster, max_stored_gb=0.035)
-    done = run(kept_arrays, "mpiexec.mpich -n 2 ./a.out 6 1400 2 3", FARSOLVE_CONFIG=user.config)
-    assert done.stdout == 3 * TWO_MATRICES and "left to the real library" in done.stderr
-    done = run(kept_arrays, "./a.out 6 1400 1", FARSOLVE_CONFIG=user.config)
-    assert done.stdout == 3 * TWO_MATRICES and "left to the real library" in done.stderr
-
-
-@pytest.mark.parametrize("solves_again", [False, True])
-def test_without_a_shared_scalapack_pins_give_way_only_if_no_call_can_use_them(
-        cluster: Cluster, kept_arrays: Path, solves_again: bool) -> None:
-    # As in a static one, there is no routine behind ours, and no library.
-    (kept_arrays / "hide.c").write_text("""
-        #define _GNU_SOURCE
-        #include <dlfcn.h>
-        #include <link.h>
-        #include <string.h>
-        void* dlsym(void* library, const char* name) {
-          void* (*real)(void*, const char*) = dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.34");
-          return strcmp(name, "pdgesv_") ? real(library, name) : NULL;
-        }
-        typedef int Visit(struct dl_phdr_info*, size_t, void*);
-        static __thread Visit* visit;
-        static int skip(struct dl_phdr_info* each, size_t size, void* data) {
-          return strstr(each->dlpi_name, "/libscalapack") ? 0 : visit(each, size, data);
-        }
-        int dl_iterate_phdr(Visit* given, void* data) {
-          return visit = given, ((typeof(&dl_iterate_phdr))dlsym(RTLD_NEXT, __func__))(skip, data);
-        }""")
-    edit = "" if solves_again else "/pdgetrs/s/call.*/b = 1/"
-    done = run(kept_arrays, f"""sed '{edit}' {CALLERS}/kept_arrays.f90 >p.f90
-        mpif90.mpich -O2 p.f90 hide.c {RELINKED} -lfarsolve_scalapack -lscalapack-mpich; ./a.out 4 700 1""",
-               FARSOLVE_CONFIG=new_user(cluster, max_stored_gb=0.01).config)
-    infos = [int(line.split()[0]) for line in done.stdout.splitlines()]
-    assert infos == ([0, 0, -1000, -4] if solves_again else 4 * [0])
-
-
 def test_a_program_with_a_tiny_pin_waits_for_anothers_to_end(new_cluster: NewCluster, example: Example,
                                                              scratch: Path) -> None:
     cluster = new_cluster(workers=4, settings={"disk_mb": 30})
     user = new_user(cluster)
     cluster.solve(example("random", 1900), keep="25s")
-    assert "left to the real library" not in run_python(scratch, """
+    run_python(scratch, """
         small = sl.lu_factor(a[:30, :30]), sl.lapack.dgesv(a[:30, :30], x[:30])
         assert sl.lapack.dgetrf(random.standard_normal((1900, 1900)))[2] == 0
         """, user.config)

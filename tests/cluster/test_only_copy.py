@@ -74,22 +74,6 @@ def test_a_second_process_takes_the_pin_over_when_the_first_ends(cluster: Cluste
     user.watch(job["id"], lambda job: not job["matrix"]["pinned"])
 
 
-@pytest.mark.parametrize("short", ["disks", "quota"])
-def test_a_program_whose_own_pins_leave_no_room_goes_on_and_loses_no_matrix(
-        new_cluster: NewCluster, scratch: Path, short: str) -> None:
-    cluster = new_cluster(workers=4, settings={"disk_mb": 30})
-    assert "this program's among them" in run_python(scratch, """
-        a, x = random.standard_normal((1400, 1400)) + 90 * np.eye(1400), np.ones(1400)
-        kept = [sl.lapack.dgesv(k * a, k * a @ x) for k in range(1, 7)]
-        assert all(info == 0 and np.allclose(found, x) for *_, found, info in kept)
-        kept.append(sl.lu_factor(7 * a))
-        for k, each in enumerate(kept, 1):
-            assert np.allclose(sl.lu_solve(each[:2], k * a @ x), x)
-        sent = sum(np.isnan(each[0][0, 0]) for each in kept)
-        assert 0 < sent < 6 and [job["matrix"]["pinned"] for job in jobs()] == sent * [True]
-        """, (cluster if short == "disks" else new_user(cluster, max_stored_gb=0.035)).config)
-
-
 def test_a_loop_over_more_matrices_than_disks_or_quota_hold_goes_on(new_cluster: NewCluster,
                                                                     scratch: Path) -> None:
     run_python(scratch, """
