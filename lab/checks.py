@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
+NO_TEST_WAS_CHOSEN = 5  # by pytest
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,7 @@ class Stage:
     follows: Sequence[str] = ()  # stages that must have ended, if they run at all
     niceness: int = 0
     is_shown: bool = False       # as it runs; otherwise its output is shown if it fails
+    good_codes: Sequence[int] = (0,)
 
 
 @dataclass(frozen=True)
@@ -31,7 +33,7 @@ class Outcome:
 
 
 def plan(cores: int, reports: Path, pytest_arguments: Sequence[str]) -> list[Stage]:
-    """The cluster tests have time limits, so they follow what keeps the machine busy (journal/0777)."""
+    """Fault tests have time limits, so they follow all that keeps the machine busy (journal/3400)."""
     def ctest(name: str, choice: str, parallel: int, niceness: int) -> Stage:
         return Stage(name, ["ctest", "--test-dir", "build", choice, "^simulation", "--parallel", parallel,
                             "--timeout", 2400, "--output-on-failure", "--no-tests=error",
@@ -41,30 +43,35 @@ def plan(cores: int, reports: Path, pytest_arguments: Sequence[str]) -> list[Sta
         return Stage(name, ["scripts/sanitize", f"--junitxml={reports / name}.xml", *words], ready, follows,
                      niceness)
 
+    def pytest(name: str, marks: str, follows: Sequence[str], is_shown: bool = False) -> Stage:
+        # A test takes two cores or more. By default, xdist would deal twenty in a row to one process.
+        # With CI set, the summary gives each failure's reason.
+        command = ["env", "CI=1", sys.executable, "-m", "pytest", "--dist", "loadgroup", "--numprocesses",
+                   max(1, cores // 2), f"--junitxml={reports / name}.xml", "-m", marks, *pytest_arguments]
+        return Stage(name, command, ready, follows, is_shown=is_shown,
+                     good_codes=[0, NO_TEST_WAS_CHOSEN] if pytest_arguments else [0])
+
     ready = ["packages", "build"]
-    busy = [Stage("lint", ["scripts/lint"], ["packages"], niceness=5),
-            ctest("unit-tests", "--exclude-regex", cores, niceness=5),
+    busy = [Stage("lint", ["scripts/lint"], ["packages"], niceness=10),
+            ctest("unit-tests", "--exclude-regex", cores, niceness=0),
             # It has no real clock, so it can do with what the others leave.
-            ctest("simulation", "--tests-regex", max(1, cores // 8), niceness=19)]
+            ctest("simulation", "--tests-regex", max(1, cores // 8), niceness=19),
+            pytest("shared-cluster", "shared", follows=["unit-tests"])]
     beside = []
     # FARSOLVE_ALL_TESTS adds the sanitizers and the slowest tests on under four cores. Off, since the rest
     # alone takes some 75 minutes on two (journal/0572), where the whole was not timed.
     # Set it if you have hours.
     if cores >= 4 or os.environ.get("FARSOLVE_ALL_TESTS"):
-        busy.append(sanitize("sanitizers", "-k", "not node_messages", niceness=5))
+        busy.append(sanitize("sanitizers", "-k", "not node_messages", niceness=10))
         beside.append(sanitize("longest-fuzzer", "-k", "node_messages", "--numprocesses", 0,
                                follows=["sanitizers"], niceness=19))
     else:
         print("Skipping the sanitizers, whose builds take too long here. Set FARSOLVE_ALL_TESTS to run them.")
-    # By default, xdist would deal twenty long tests in a row to one process.
-    # With CI set, the summary gives each failure's reason.
-    cluster_tests = ["env", "CI=1", sys.executable, "-m", "pytest", "--dist", "loadgroup", "--numprocesses",
-                     (cores + 2) // 3, f"--junitxml={reports}/cluster-tests.xml", *pytest_arguments]
     return [Stage("packages", ["scripts/install", *(ROOT / "scripts/test-packages.txt").read_text().split()],
                   is_shown=True),
             Stage("build", ["scripts/build", "all"]),
             *busy,
-            Stage("cluster-tests", cluster_tests, ready, [stage.name for stage in busy], is_shown=True),
+            pytest("own-clusters", "not shared", follows=[stage.name for stage in busy], is_shown=True),
             *beside]
 
 
@@ -86,11 +93,12 @@ def run(stages: Sequence[Stage], reports: Path, at_once: int) -> dict[str, Outco
         with log.open("wb") as file:
             output = None if stage.is_shown else file
             code = subprocess.run(command, cwd=ROOT, stdout=output, stderr=output).returncode
+        has_failed = code not in stage.good_codes
         if stage.is_shown:
             log.unlink()
-        elif code:
+        elif has_failed:
             print(f"{stage.name} FAILED:\n{log.read_text(errors='replace')}", flush=True)
-        return Outcome("FAILED" if code else "passed", start - began, time.monotonic() - start)
+        return Outcome("FAILED" if has_failed else "passed", start - began, time.monotonic() - start)
 
     is_interrupted = False
     with ThreadPoolExecutor(at_once) as threads:

@@ -13,8 +13,10 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
+import needs
 import pytest
 from common import ROOT, Example, NewCluster, NewTrial
+from seating import ALL_CORES, Seating
 from threadpoolctl import threadpool_limits
 
 from farsolve_audit.trial import Trial
@@ -23,12 +25,20 @@ from farsolve_lab.cluster import RESTART_NOTICE
 from farsolve_lab.evidence import Evidence
 
 EVIDENCE = Evidence()
+SHARED_KEEPERS: set[int] = set()
+MEMORY = Path("/dev/shm")
+ROOM_IN_MEMORY = 32 << 30  # as much as all clusters of a run have held, and twice what makes a disk roomy
 
 
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "wan: needs the privileges to delay, cap or cut links")
     config.addinivalue_line("markers", "essential: starts a cluster of its own even on a small machine")
+    config.addinivalue_line("markers", "shared: given to the tests that need only the shared cluster")
+    config.addinivalue_line("markers", "cores(count): needs so many to itself; see needs.py")
+    config.addinivalue_line("markers", "disk: its clusters need a real disk, and not a folder in memory")
     config.pluginmanager.register(EVIDENCE)
+    if hasattr(config, "workerinput"):  # one of xdist's processes
+        config.pluginmanager.register(Seating(config, SHARED_KEEPERS))
     # On a busy machine, OpenBLAS's threads spend seconds waiting for each other, here and in our children.
     threadpool_limits(1)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -39,10 +49,12 @@ def pytest_configure(config: pytest.Config) -> None:
     config.add_cleanup(until_the_end.close)
 
 
-@pytest.hookimpl(tryfirst=True)  # before xdist reads the groups
+@pytest.hookimpl(tryfirst=True)  # before the marks and the groups are read
 def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
     """Tests are dealt to the processes one by one, but those that share a module's fixture go together."""
     for item in items:
+        if "cluster" in item.fixturenames and "new_cluster" not in item.fixturenames:
+            item.add_marker(pytest.mark.shared)
         definitions = item._fixtureinfo.name2fixturedefs.values()
         if any(versions[-1].scope == "module" for versions in definitions):
             item.add_marker(pytest.mark.xdist_group(item.module.__name__))
@@ -69,7 +81,7 @@ def pytest_runtest_setup(item: pytest.Function) -> None:
     # Without delays, a trial's fault would find no message on its way.
     if (item.get_closest_marker("wan") or "new_trial" in item.fixturenames) and _missing_privileges():
         pytest.skip("emulating the links between sites needs root, network namespaces and TUN devices")
-    is_small = len(os.sched_getaffinity(0)) < 4 and not os.environ.get("FARSOLVE_ALL_TESTS")
+    is_small = len(ALL_CORES) < 4 and not os.environ.get("FARSOLVE_ALL_TESTS")
     has_own_cluster = "new_cluster" in item.fixturenames or item.get_closest_marker("xdist_group")
     if is_small and has_own_cluster and not item.get_closest_marker("essential"):
         pytest.skip("on fewer than four cores, the tests that start a cluster of their own take hours; "
@@ -93,9 +105,9 @@ def _no_hold_outlasts_its_test() -> Iterator[None]:
 
 
 @contextmanager
-def _scratch() -> Iterator[Path]:
+def _scratch(parent: Path | None = None) -> Iterator[Path]:
     """Unlike tmp_path it is freed at once: a suite's matrices and their copies would fill a small disk."""
-    folder = Path(tempfile.mkdtemp(prefix="farsolve-test-"))
+    folder = Path(tempfile.mkdtemp(prefix="farsolve-test-", dir=parent))
     EVIDENCE.watched.add(folder)
     try:
         yield folder
@@ -107,6 +119,13 @@ def _scratch() -> Iterator[Path]:
         shutil.rmtree(folder)
 
 
+def _has_room_in_memory() -> bool:
+    if not os.access(MEMORY, os.W_OK):
+        return False
+    available_kib = int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0])
+    return min(shutil.disk_usage(MEMORY).free, available_kib << 10) >= ROOM_IN_MEMORY
+
+
 def _check_for_crashes(cluster: Cluster) -> None:
     """A worker that crashes in a job starts again, so only its log shows it."""
     for log in cluster.folder.glob("logs/worker*.log"):
@@ -115,17 +134,23 @@ def _check_for_crashes(cluster: Cluster) -> None:
 
 
 class Clusters(ExitStack):
-    """Starts clusters with Cluster.up's options, eight workers by default, and stops them on exit."""
+    """Starts clusters with Cluster.up's options, eight workers by default, and stops them on exit.
 
-    def __init__(self) -> None:
+    Their data is in memory if there is room, so that no cluster's syncs wait for another's writes.
+    """
+
+    def __init__(self, real_disk: bool = False) -> None:
         super().__init__()
-        self._folder = self.enter_context(_scratch())
+        self._on_disk = self.enter_context(_scratch())
+        is_in_memory = not real_disk and _has_room_in_memory()
+        self._folder = self.enter_context(_scratch(MEMORY)) if is_in_memory else self._on_disk
         self.started: list[Cluster] = []
 
     def __call__(self, may_crash: bool = False, **options: Any) -> Cluster:
         if "workers_per_site" not in options:
             options.setdefault("workers", 8)
-        cluster = self.enter_context(Cluster(self._folder / f"cluster{len(self.started) + 1}"))
+        folder = self._on_disk if options.get("memory_cap_mb") else self._folder  # or it would count files
+        cluster = self.enter_context(Cluster(folder / f"cluster{len(self.started) + 1}"))
         self.started.append(cluster)
         if not may_crash:
             self.callback(_check_for_crashes, cluster)
@@ -136,7 +161,10 @@ class Clusters(ExitStack):
 def cluster() -> Iterator[Cluster]:
     """Shared between tests, so use ids of your own and inject no faults."""
     with Clusters() as clusters:
-        yield clusters()
+        shared = clusters()
+        SHARED_KEEPERS.add(shared.info()["keeper_pid"])
+        yield shared
+        SHARED_KEEPERS.clear()
 
 
 @pytest.fixture
@@ -147,8 +175,8 @@ def configured(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.fixture
-def new_cluster() -> Iterator[NewCluster]:
-    with Clusters() as clusters:
+def new_cluster(request: pytest.FixtureRequest) -> Iterator[NewCluster]:
+    with Clusters(needs.real_disk(request.node)) as clusters:
         yield clusters
 
 

@@ -3,6 +3,7 @@
 import ctypes
 import hashlib
 import pickle
+import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -37,7 +38,7 @@ def test_pickled_factors_neither_use_nor_free_another_clusters_matrix(
     name, trial = new_id(), new_cluster(workers=4)
     saved = pickle.dumps(farsolve.Client(trial.config).lu_factor(2 * np.eye(3), id=name))
     assert np.allclose(pickle.loads(saved).job.solve(np.full(3, 2.0)), 1)
-    Path(trial.config).rename(scratch / "moved")
+    shutil.move(trial.config, scratch / "moved")
     with farsolve.lu_factor(4 * np.eye(3), id=name) as other:
         with pickle.loads(saved) as lu, pytest.raises(farsolve.NoSuchJob):
             lu.job.solve(np.ones(3))

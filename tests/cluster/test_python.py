@@ -3,6 +3,7 @@
 import hashlib
 import inspect
 import pickle
+import shutil
 import threading
 import warnings
 from collections.abc import Callable, Iterator
@@ -370,7 +371,7 @@ def test_a_job_survives_pickling_without_its_token_and_says_whether_it_is_done(
     assert_solves(pickle.loads(pickled).result(), a, b)
     assert job.done() and job.logs()[0]["message"].startswith("The upload began")
 
-    monkeypatch.setenv("FARSOLVE_CONFIG", str(user.config.rename(scratch / "elsewhere.toml")))
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(shutil.move(user.config, scratch / "elsewhere.toml")))
     assert pickle.loads(pickled).status().label == "pickled"
 
 
