@@ -529,7 +529,7 @@ paths:
       responses:
         "200":
           description: |
-            x, as long as the body, and then a JSON object. That has result_sha256, the three errors, condition_estimate and warning as a job does; passes;
+            x, as long as the body, and then a JSON object. That has result_sha256, the three errors, digits_needed, condition_estimate and warning as a job does; passes;
             `resident`, if the host keeps the whole matrix; `ready`; and `hosts`, the name, site and address of the workers that answer soonest.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
@@ -1148,7 +1148,7 @@ components:
         transpose: {type: boolean}
         conjugate: {type: boolean}
         scales: {type: boolean, description: "Whether it has scales; during an upload with matrix_of, also whether that job has."}
-        entry_error: {type: number, description: The relative error that A's entries are taken to have.}
+        entry_error: {type: number, description: "The relative error that A's entries are taken to have. What only their digits show is known once the job has its verdict."}
         label: {$ref: "#/components/schemas/Label"}
         group: {$ref: "#/components/schemas/Group"}
         state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}
@@ -1199,12 +1199,13 @@ components:
         backward_error: {$ref: "#/components/schemas/Measure"}
         componentwise_error: {$ref: "#/components/schemas/Measure"}
         forward_error_estimate: {$ref: "#/components/schemas/Measure"}
+        digits_needed: {type: integer, nullable: true, description: "With so many digits in each entry of A and b, rounding cannot change x by a tenth. It is null unless the job is solved and b is not zero."}
         condition_estimate: {$ref: "#/components/schemas/Measure"}
         determinant_sign: {type: integer, nullable: true, description: "1 or -1, if the commit has asked for it."}
         growth: {$ref: "#/components/schemas/Measure"}
         max_multiplier: {$ref: "#/components/schemas/Measure"}
         refinement_steps: {type: integer}
-        warning: {type: string, description: "Of a solved job: that few digits can be trusted, or that x is huge beside b. Before that: that the model may be free to move."}
+        warning: {type: string, description: "Of a solved job: that few digits can be trusted, that x is huge beside b, or that the entries need over seven digits. Before that: that the model may be free to move."}
         result_sha256: {type: string, nullable: true}
         created_at_s: {type: number, description: Unix time.}
         seconds:

@@ -55,6 +55,7 @@ function accuracy(job) {
     html("table", html("tbody",
       gated("Backward error", job.backward_error), gated("Componentwise", job.componentwise_error),
       row("Forward error", measure(forward), forward > 0 && forward < 1 && `about ${Math.min(16, Math.floor(-Math.log10(forward)))} digits`),
+      row("Entries need", job.digits_needed ?? "unknown", "digits, or their rounding may decide x"),
       row("Condition", measure(job.condition_estimate), "scaled, estimated"),
       row("Growth", measure(job.growth)), row("Refinement steps", job.refinement_steps))),
     job.result_sha256 && html("p.digest.muted", {title: job.result_sha256}, "SHA-256 of x: ", html("code", job.result_sha256)),

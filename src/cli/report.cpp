@@ -79,6 +79,9 @@ std::string answer_report(const Json& job) {
   return line("backward error", fmt::format("{} normwise, {} componentwise", measure(job, "backward_error"),
                                             measure(job, "componentwise_error"))) +
          line("forward error", "about " + measure(job, "forward_error_estimate")) +
+         (job.value("digits_needed", Json()).is_number()
+              ? line("entries need", job.at("digits_needed").dump() + " digits")
+              : "") +
          line("condition", measure(job, "condition_estimate") + " after scaling") +
          line("growth", measure(job, "growth")) + line("factors", factors_summary(job)) +
          line("time",

@@ -127,7 +127,8 @@ void add_solver_options(CLI::App& command, SubmitOptions& options) {
                      "A file of n numbers: each unknown's typical size, if they are in very different units");
   command
       .add_option("--entry-error", options.entry_error,
-                  "The relative error of A's and b's entries, such as 1e-6; by default that of their type")
+                  "The relative error of A's and b's entries, such as 1e-6; by default what their type and "
+                  "digits show")
       ->check(CLI::Number);
   CLI::Option* transpose = command.add_flag("--transpose", options.transpose, "Solve A^T x = b");
   command.add_flag("--conjugate", options.conjugate, "Solve A^H x = b, with the conjugate transpose")

@@ -1,9 +1,9 @@
 #include "numeric/common_factor.hpp"
 
 #include <algorithm>
-#include <charconv>
 #include <numeric>
 #include <utility>
+#include <vector>
 
 namespace farsolve::numeric {
 namespace {
@@ -51,6 +51,8 @@ bool are_simple_fractions(std::span<const double> numbers, double factor) {
   return 2 * simple >= numbers.size();
 }
 
+bool is_power_of_ten(double factor) { return std::abs(std::remainder(std::log10(factor), 1)) < 1e-12; }
+
 }  // namespace
 
 double common_factor(std::span<const double> magnitudes, double noise) {
@@ -74,34 +76,9 @@ double common_factor(std::span<const double> magnitudes, double noise) {
   }
   // They vote, since the few numbers of a stretch that lie under a power of ten may all be even.
   const auto votes = [&](double one) {
-    return std::ranges::count_if(found, [&](double other) { return is_power_of(10, one / other); });
+    return std::ranges::count_if(found, [&](double other) { return is_power_of_ten(one / other); });
   };
   return found.empty() ? 0 : std::ranges::max(found, {}, votes);
-}
-
-bool is_power_of(double base, double factor) {
-  return std::abs(std::remainder(std::log(factor) / std::log(base), 1)) < 1e-12;
-}
-
-double without_factor(double number, double factor, double noise) {
-  if (factor == 1) return number;
-  const double quotient = number / factor;
-  const double binary =
-      std::bit_cast<double>((std::bit_cast<std::uint64_t>(quotient) + (1 << 19)) >> 20 << 20);
-  char text[32];
-  double decimal = quotient;
-  std::from_chars(text, std::to_chars(text, std::end(text), quotient, std::chars_format::scientific, 11).ptr,
-                  decimal);
-  const auto is_near = [&](double x) {
-    return std::abs(x - quotient) <= kRoundings * noise * std::abs(quotient);
-  };
-  return is_near(binary) ? binary : is_near(decimal) ? decimal : quotient;
-}
-
-std::vector<double> without_factor(std::span<const double> numbers, double factor, double noise) {
-  std::vector<double> restored;
-  for (const double number : numbers) restored.push_back(without_factor(number, factor, noise));
-  return restored;
 }
 
 }  // namespace farsolve::numeric

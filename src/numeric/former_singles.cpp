@@ -19,11 +19,6 @@ std::uint64_t bits_of_single(double magnitude) {
   return (std::bit_cast<std::uint64_t>(magnitude) + (1 << 28)) >> 29 << 29;
 }
 
-bool is_near_single(double magnitude) {
-  return std::isnormal(magnitude) &&
-         std::abs(std::bit_cast<double>(bits_of_single(magnitude)) - magnitude) <= kNear * magnitude;
-}
-
 // It has at most 28 bits, but for noise; or 33, but for a few roundings.
 bool is_a_little_longer(double magnitude) {
   const auto misses_by = [&](int bits) {
@@ -82,8 +77,9 @@ bool have_a_floating_point(std::span<const double> magnitudes, double factor) {
 
 }  // namespace
 
-double unit_of_former_single(double magnitude) {
-  return is_near_single(magnitude) ? std::scalbn(1., std::ilogb(magnitude) - 23) : 0;
+bool is_near_single(double magnitude) {
+  return std::isnormal(magnitude) &&
+         std::abs(std::bit_cast<double>(bits_of_single(magnitude)) - magnitude) <= kNear * magnitude;
 }
 
 double factor_of_former_singles(std::span<const double> magnitudes) {

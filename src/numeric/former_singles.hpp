@@ -7,8 +7,7 @@
 // allows.
 namespace farsolve::numeric {
 
-// The last place of the float32 that it was, or zero if it is near none.
-double unit_of_former_single(double magnitude);
+bool is_near_single(double magnitude);
 
 // By which a good part of them have been multiplied since, or zero. The others may have all their digits.
 // The magnitudes are different, and ascend.

@@ -1,49 +1,28 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
-// What numbers show of how they were shortened: to so many decimal or binary digits, or places. The noise
-// that a sum or a change of units leaves in the last bits of a short decimal is overlooked.
+// What numbers show of their rounding, in whatever form they came. Each figure is a relative error, and zero
+// if they show none. None depends on anything but the numbers and their order.
 namespace farsolve::numeric {
 
-// Whether most numbers, in one of a few small samples, have fewer digits than float64, and are not just
-// integers, or were float32's. It takes a tenth of a millisecond.
+inline constexpr double kSingleError = 0x1p-23;
+
+// Whether a part of a matrix has short numbers at all. It looks at a few, and costs microseconds.
 bool looks_rounded(std::span<const double> numbers);
 
-struct LastDigit {
-  double unit = 0;        // or zero, if no format holds the number
-  int format = 0;         // counts from 1
-  int zeros = 0;          // with which it ends in that format, in decimal digits
-  bool is_whole = false;  // the format is that of integers
-  bool is_stray = false;  // it is short, though in no format
+struct MatrixRounding {
+  // What holds for every entry: half a unit in the last digit of the longest, beside its first, or that each
+  // is a float32. Whole numbers are exact, and so are all if at most one has four digits or more.
+  double of_all = 0;
+  // The same for three entries in four, if they are many and differ, even in other units. With fixed
+  // decimals, it is their last place over their mean size.
+  double of_most = 0;
 };
+MatrixRounding rounding_of_entries(std::span<const double> entries);
 
-// The formats that many of some numbers fill to the last digit.
-class Formats {
- public:
-  // They are all different, and above zero.
-  explicit Formats(std::span<const double> magnitudes);
-
-  bool empty() const { return formats_.empty(); }
-  LastDigit last_digit_of(double magnitude) const;
-
- private:
-  // Text gives a single back from its fewest digits, and so has other numbers.
-  enum Base { kDecimal, kBinary, kSingleAsText, kBases };
-  struct Number;
-  struct Format {
-    Base base;
-    bool is_fixed;
-    int digits;  // the place of the last one if it is fixed, and else their number
-  };
-
-  static Number analyse(double magnitude, Base first, Base last);
-  // With how many zeros it ends, which is negative if it is too long.
-  static int zeros_of(const Number& number, const Format& format);
-  static double digits_to_write(std::span<const Number> numbers, const Format& format);
-
-  std::vector<Format> formats_;  // each is of numbers that are too long for those before it
-};
+// As `of_all`. But loads are often typed, so they must also look computed: they differ, and are not a ramp,
+// or halves and quarters. And one in ten may be longer.
+double rounding_of_loads(std::span<const double> loads);
 
 }  // namespace farsolve::numeric

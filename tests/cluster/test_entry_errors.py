@@ -144,7 +144,7 @@ def test_loads_that_were_rounded_and_saved_as_float64_do_not_decide_x(cluster: C
     rounded = b.round(6) if form == "six decimals" else b.astype("f4").astype(float)
     assert state_of(base) == "solved" and state_of(farsolve.submit(a, rounded)) == "failed"
     for solve in base.solve, farsolve.Client(cluster.config).lu_attach(base.id).solve:
-        with pytest.raises(np.linalg.LinAlgError, match="side 1 seems to have been rounded"):
+        with pytest.raises(np.linalg.LinAlgError, match="seem to have been rounded.* side 1"):
             solve(np.c_[b, rounded])
     assert state_of(base.submit(rounded, entry_error=0)) == "solved"
 
@@ -160,10 +160,29 @@ def test_noise_in_place_of_zeros_does_not_hold_a_body(transpose: bool) -> None:
     assert state_of(farsolve.submit(a, b, scales=1 + 1e16 * b)) == "solved"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound system has the same bits")
-def test_errors_that_leave_no_trace_do_not_hold_a_body() -> None:
+def test_errors_that_leave_no_trace_do_not_hold_a_body_in_silence() -> None:
     a = floating(40)
-    assert state_of(farsolve.submit(a + 1e-6 * np.diag(np.diag(a)), np.eye(40)[7])) == "failed"
+    job = farsolve.submit(a + 1e-6 * np.diag(np.diag(a)), np.eye(40)[7])
+    assert state_of(job) == "solved" and (digits := job.status().digits_needed or 0) > 7
+    assert f"good to {digits} digits" in job.status().warning
+
+
+def test_the_same_numbers_get_the_same_verdict_in_any_file_and_by_either_method(
+        cluster: Cluster, scratch: Path) -> None:
+    """A cantilever of six members, printed with four digits. All its numbers are whole."""
+    member = np.array([[1058, 881.3, -1058, 881.3], [881.3, 979.3, -881.3, 489.6]] * 2)
+    member[2], member[3] = -member[0], member[1, [0, 3, 2, 1]]
+    a = sum(np.pad(member, (at, 10 - at)) for at in range(0, 12, 2))[2:, 2:]
+    a = np.vectorize(lambda entry: float(f"{1e4 * entry:.3e}"))(a)
+    system = System.of(scratch, a, np.eye(12)[-2])
+    np.savetxt(scratch / "A.csv", a, "%.3e", ",")
+    np.save(scratch / "single.npy", a.astype("f4"))
+    for file in system.a, f"{scratch}/A.csv:order=C", scratch / "single.npy":
+        for method in "dense", "low-rank":
+            job = cluster.run("solve", file, system.b, output=system.x, method=method, json=True).json
+            assert job["state"] == "failed" and "--entry-error 0" in job["reason"], job
+            assert job["entry_error"] == pytest.approx(5e-4)
+    assert not cluster.ask("solve", system.a, system.b, output=system.x, entry_error="0")["warning"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unknown in small units has the same bits")
@@ -173,7 +192,6 @@ def test_noise_that_has_the_form_of_the_other_columns_holds_nothing() -> None:
     assert state_of(farsolve.submit(a, np.eye(40)[7])) == "failed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rounded floating body has the same bits")
 def test_an_exact_chain_that_loses_what_cutting_digits_would_is_solved() -> None:
     up = np.random.default_rng(0).integers(20, 80, 50)
     ahead = np.roll(np.eye(50), 1, axis=1)

@@ -62,6 +62,8 @@ def test_helpers_reach_the_same_verdict(new_cluster: NewCluster, example: Exampl
               "--method", "low-rank")
     assert "not determined" in cluster.run(*coarse).json["attempts"][0]["detail"]
     np.save(scratch / "scales.npy", 1 / np.abs(a).max(axis=0))
+    assert "far under its stated scales" in cluster.run(*coarse, scales=scratch / "scales.npy").json["reason"]
+    np.save(system.b, loads[:, :12])
     assert cluster.run(*coarse, scales=scratch / "scales.npy").code == 0
 
 

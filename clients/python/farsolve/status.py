@@ -103,6 +103,7 @@ class Status:
     scales: bool = False  # whether they were stated
     entry_error: float | None = None  # that A's entries are taken to have
     matrix: MatrixStatus = MatrixStatus()
+    digits_needed: int | None = None  # by the entries, so that their rounding cannot change x by a tenth
 
     @staticmethod
     def of(document: Json) -> "Status":
@@ -148,6 +149,7 @@ class Status:
         return [("backward error", f"{_measure(self.backward_error)} normwise, "
                                    f"{_measure(self.componentwise_error)} componentwise"),
                 ("forward error", f"about {_measure(self.forward_error_estimate)}"),
+                ("entries need", f"{self.digits_needed} digits" if self.digits_needed else ""),
                 ("condition", f"{_measure(self.condition_estimate)} after scaling"),
                 ("growth", _measure(self.growth)),
                 *(("factors", f"{last.factor_bytes / 1e6:.1f} MB{', held twice' * last.twins}; "

@@ -252,7 +252,7 @@ HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Preci
     if (!lu) lu = factor<T>(*a, scaling, threads, image);
     numeric::RemoteSystem<E> system = system_of<T>(a, scaling, lu, threads);
     run_in_fibers(system);
-    system.seed = services.runtime.random();
+    system.seed = seed_of(job);
     const HeldSystem answer = held_system<E>(services, described,
                                              {system, std::bind_front(&WholeMatrix<E>::transposed_scaling, a),
                                               std::bind_front(&WholeMatrix<E>::multiply_adjoint, a)});

@@ -60,14 +60,19 @@ void describe(const numeric::Findings& findings, pb::Accuracy& accuracy) {
   accuracy.set_log2_inverse_norm(findings.log2_inverse_norm);
   accuracy.set_judged_entry_error(findings.judged.of_matrix);
   accuracy.set_judged_doubt(unsigned(findings.judged.scrutiny));
+  findings.judged.shown ? accuracy.set_shown_entry_error(*findings.judged.shown)
+                        : accuracy.clear_shown_entry_error();
+  accuracy.set_digits_needed(findings.digits_needed);
   accuracy.set_warning(findings.warning);
 }
 
 numeric::Certificate certificate_in(const pb::Accuracy& accuracy) {
-  return {
-      accuracy.condition_estimate(),
-      accuracy.log2_inverse_norm(),
-      {.of_matrix = accuracy.judged_entry_error(), .scrutiny = numeric::Scrutiny(accuracy.judged_doubt())}};
+  return {accuracy.condition_estimate(),
+          accuracy.log2_inverse_norm(),
+          {.of_matrix = accuracy.judged_entry_error(),
+           .scrutiny = numeric::Scrutiny(accuracy.judged_doubt()),
+           .shown = accuracy.has_shown_entry_error() ? std::optional(accuracy.shown_entry_error())
+                                                     : std::nullopt}};
 }
 
 With<wire::RefinedBatch> encode(const RefinedBatch& batch) {
@@ -94,7 +99,8 @@ RefinedBatch decode(const With<wire::RefinedBatch>& batch) {
            .log2_inverse_norm = accuracy.log2_inverse_norm(),
            .refinement_steps = accuracy.refinement_steps(),
            .passes = batch.message.passes(),
-           .judged = certificate_in(accuracy).judged},
+           .judged = certificate_in(accuracy).judged,
+           .digits_needed = accuracy.digits_needed()},
           batch.payload,
           batch.message.checksum_change(),
           batch.message.is_kept()};

@@ -1,7 +1,10 @@
 #include "job/protocol/stated_accuracy.hpp"
 
+#include <fmt/ranges.h>
+
 #include "core/api/accuracy.hpp"
 #include "core/api/dtype.hpp"
+#include "core/digest.hpp"
 #include "core/validation.hpp"
 #include "numeric/stated_scaling.hpp"
 
@@ -35,6 +38,22 @@ void copy_entry_errors(const pb::Job& from, pb::Job& to) {
   options.set_rhs_rounding(errors.of_rhs);
   if (errors.rhs_is_vouched_for) options.set_entry_error(from.options().entry_error());
   if (from.matrix().has_entry_error()) matrix.set_entry_error(from.matrix().entry_error());
+}
+
+double reported_entry_error(const pb::Job& job) {
+  const pb::Accuracy& accuracy = job.accuracy();
+  // Up to data format 3, a verdict left no record of it, and a stated error was taken as it stood.
+  if (accuracy.condition_estimate() > 0 && accuracy.judged_entry_error() == 0 &&
+      job.matrix().has_entry_error())
+    return job.matrix().entry_error();
+  return std::max(entry_errors_of(job).of_matrix, accuracy.shown_entry_error());
+}
+
+std::uint64_t seed_of(const pb::Job& job) {
+  const pb::StoredMatrix& matrix = job.matrix();
+  return checksum(fmt::format("{}{}{}{}", fmt::join(matrix.manifest().digests(), ""),
+                              fmt::join(matrix.computed().file().digests(), ""),
+                              matrix.computed().parameter(), matrix.patched().identity()));
 }
 
 std::vector<double> read_scales(store::Store& store, const pb::Job& job) {

@@ -13,6 +13,11 @@ namespace farsolve::job {
 numeric::EntryErrors entry_errors_of(const pb::Job& job);
 // Gives `to`, which says nothing of them yet, the same ones.
 void copy_entry_errors(const pb::Job& from, pb::Job& to);
+// That of A, for its status. A verdict's own stands, whatever later releases would make of the numbers.
+double reported_entry_error(const pb::Job& job);
+
+// For the verdict's probes. It follows from the matrix's numbers alone.
+std::uint64_t seed_of(const pb::Job& job);
 
 // The n scales of a job that has them, which are stored behind its b. Throws Failure.
 std::vector<double> read_scales(store::Store& store, const pb::Job& job);

@@ -85,6 +85,7 @@ Json document_of(const SolvedHeld& solved, const std::vector<Member>& hosts) {
           {"backward_error", accuracy.backward_error()},
           {"componentwise_error", accuracy.componentwise_error()},
           {"forward_error_estimate", accuracy.forward_error_estimate()},
+          {"digits_needed", accuracy.digits_needed()},
           {"condition_estimate", accuracy.condition_estimate()},
           {"warning", accuracy.warning()},
           {"passes", solved.passes()},

@@ -4,7 +4,6 @@
 #include "numeric/refinement/determinant.hpp"
 
 #include "numeric/refinement/refinement.hpp"
-#include "numeric/refinement/soft_motions.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -18,6 +17,20 @@ Matrix<double> identity(Index n) {
   const auto ones = Matrix<double>::zeros(n, n);
   for (Index k = 0; k < n; ++k) ones(k, k) = 1;
   return ones;
+}
+
+void orthonormalise(const Matrix<double>& a) {
+  for (Index k = 0; k < a.cols; ++k) {
+    const std::span column(a.column(k), a.rows);
+    for (Index earlier = 0; earlier < 2 * k; ++earlier) {
+      const double* const other = a.column(earlier % k);
+      double along = 0;
+      for (Index i = 0; i < a.rows; ++i) along += other[i] * column[i];
+      for (Index i = 0; i < a.rows; ++i) column[i] -= along * other[i];
+    }
+    const double length = norm2<double>(column);
+    for (double& entry : column) entry = std::isnormal(length) ? entry / length : 0;
+  }
 }
 
 // −op(A)·B

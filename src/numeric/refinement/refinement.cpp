@@ -348,6 +348,7 @@ void Refinement<E>::record(const Measurement<E>& measurement, const Tools<E>& to
   if (steps_.size() == 1 || order(measurement.errors) < order(best().errors)) {
     best_ = steps_.size() - 1;
     best_y_ = trial_.y;
+    if (is_rhs()) best_terms_.assign(measurement.terms.begin(), measurement.terms.end());
   }
 }
 

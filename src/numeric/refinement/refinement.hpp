@@ -57,6 +57,7 @@ class Refinement {
   // The iterate that measured best, once it has stopped.
   Trial<E>& trial() { return trial_; }
   const RefinementStep& best() const { return steps_.at(best_); }
+  std::span<const float> terms() const { return best_terms_; }  // |S||y|, of a right-hand side
   const std::vector<RefinementStep>& steps() const { return steps_; }
   bool tolerable() const { return !steps_.empty() && best().errors.*goal_.measure <= goal_.tolerable; }
   bool acceptable(const Gate<E>& gate) const { return !steps_.empty() && is_acceptable(best().errors, gate); }
@@ -111,6 +112,7 @@ class Refinement {
   std::vector<RefinementStep> steps_;
   std::size_t best_ = 0;
   Vector<E> best_y_;
+  std::vector<float> best_terms_;
   Index plain_from_ = 0;  // the first step after directions were given up, if they were
   bool needs_zeros_ = false;
   bool gave_up_zeros_ = false;

@@ -76,8 +76,8 @@ struct RemoteSystem {
   // same.
   std::function<void(const std::function<Matrix<E>()>& iterates)> before_pass = {};
   Matrix<E> start = {};
-  // Of the probe and the condition estimate. A matrix can be made to fool any one seed, so it is drawn after
-  // the matrix is fixed.
+  // Of the probe and the condition estimate. A matrix can be made to fool any one seed, so a job takes
+  // it from the digest of its matrix. The same numbers then meet the same probe on every run.
   std::uint64_t seed = 2;
   // The factors were computed in other scales, in which their errors may be small, and yet large in these.
   bool rescaled = false;

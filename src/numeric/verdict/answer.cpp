@@ -3,15 +3,19 @@
 
 #include <fmt/ranges.h>
 
+#include <map>
+#include <set>
+
 #include "core/probe.hpp"
+#include "numeric/last_digits.hpp"
 #include "numeric/refinement/condition.hpp"
 #include "numeric/refinement/refinement.hpp"
+#include "numeric/verdict/digits_needed.hpp"
 #include "numeric/verdict/forward_error.hpp"
 #include "numeric/verdict/noise_lines.hpp"
 #include "numeric/verdict/null_vector.hpp"
 #include "numeric/verdict/rough_factors.hpp"
 #include "numeric/verdict/rounded_body.hpp"
-#include "numeric/verdict/rounded_loads.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -60,7 +64,9 @@ Refinement<E> make_probe(const RemoteSystem<E>& system) {
 template <Entry E>
 class Search {
  public:
-  Search(const RemoteSystem<E>& system, View<const E> b) : system_(system), gate_(system), b_(b) {}
+  // The first pass fills the `look`, and may make the system's entry errors coarser.
+  Search(const RemoteSystem<E>& system, const Look<E>& look, View<const E> b)
+      : system_(system), look_(look), gate_(system), b_(b) {}
 
   Answer<E> run() {
     system_.compute([&] { list_loads(); });
@@ -75,13 +81,15 @@ class Search {
                            !is_within_errors(certificate->condition);
     if (certified) {
       answer_.condition_estimate = certificate->condition;
-      inverse_.weighted = std::exp2(Wide(certificate->log2_inverse_norm));
+      inverse_ = {certificate->condition / system_.scaling.norm1,
+                  std::exp2(Wide(certificate->log2_inverse_norm))};
     } else if (solved() && system_.await_certificate) {
       begin_batch();
     }
     if (solved() && !(certified && rhs_.empty())) solve_batch(rhs_, !certified);
     answer_.log2_inverse_norm = double(std::log2(inverse_.weighted));
-    if (solved()) warn_of_few_digits();
+    answer_.judged = system_.entry_errors;
+    if (solved()) warn_of_few_digits(), warn_of_digits_needed();
     return answer_;
   }
 
@@ -96,10 +104,6 @@ class Search {
 
  private:
   bool solved() const { return answer_.verdict == Verdict::solved; }
-  double entry_error() const {
-    return std::max(
-        {kEpsilon, system_.entry_errors.of_matrix, system_.entry_errors.of_rhs, rounding_of_loads_});
-  }
   std::span<E> x(Index k) const { return std::span(answer_.x.column(k), b_.rows); }
 
   void refuse(Verdict verdict, std::string reason) {
@@ -119,7 +123,6 @@ class Search {
                                   system_.rhs_of(k)));
       }
       if (largest > 0) rhs_.push_back(k);
-      has_short_loads_ = has_short_loads_ || may_be_rounded_loads(as_reals(std::span(b_.column(k), b_.rows)));
     }
   }
 
@@ -147,20 +150,20 @@ class Search {
     for (const Refinement<E>& refinement : batch) {
       answer_.refinement_steps = std::max(answer_.refinement_steps, std::ssize(refinement.steps()) - 1);
     }
-    if (solved() && is_within_errors(answer_.condition_estimate))
-      judge_weakest_motion(batch.end()[system_.rough ? -2 : -1]);
+    const auto weakest = [&] {
+      Refinement<E>& motion = batch.end()[system_.rough ? -2 : -1];
+      return Candidate<E>{&motion.trial(), motion.best().errors, 0};
+    };
+    if (solved() && first && is_within_errors(answer_.condition_estimate)) judge_weakest_motion(weakest());
     std::vector<Candidate<E>> candidates;
     for (std::size_t k = 0; solved() && k < columns.size(); ++k) {
       judge_rhs(columns[k], batch[k]);
       candidates.push_back({&batch[k].trial(), batch[k].best().errors, system_.rhs_of(columns[k])});
     }
-    if (solved()) judge_forward_errors(candidates);
-    if (solved() && first) judge_last_digits();
+    if (solved()) judge_each_by_its_errors(candidates);
+    if (solved() && first) judge_rounded_body(weakest());
     if (solved() && system_.entry_errors.scrutiny != Scrutiny::none) judge_faint_lines(first);
-    if (solved() && has_short_loads_)
-      judge_digits(judge_rounded_loads<E>(tools_, inverse_, candidates), candidates, false);
-    if (solved()) judge_digits(judge_widened_matrix<E>(tools_, inverse_, candidates), candidates, true);
-    if (solved() && !system_.scaling.size_exponents.empty()) restate_forward_errors(candidates);
+    if (solved()) answer_.digits_needed = digits_needed<E>(system_, inverse_, candidates, batch);
     if (solved()) deliver(columns, candidates);
     for (const Candidate<E>& candidate : candidates) {
       if (solved() && candidate.errors.size >= kSuspectSize) warn_of_huge_x(candidate);
@@ -248,25 +251,23 @@ class Search {
     return system_.entry_errors.of_matrix > kEpsilon && condition * system_.entry_errors.of_matrix >= 1;
   }
 
-  void judge_weakest_motion(Refinement<E>& weakest) {
-    if (!may_be_singular_within_errors<E>(tools_, inverse_, {&weakest.trial(), weakest.best().errors, 0}))
-      return;
-    refuse(Verdict::undetermined, with_advice(fmt::format("x is not determined: relative errors of {:.0e} in "
-                                                          "the entries may be all that holds the model.",
-                                                          system_.entry_errors.of_matrix),
-                                              null_vector_));
+  void judge_weakest_motion(Candidate<E> weakest) {
+    if (!may_be_singular_within_errors<E>(tools_, inverse_, weakest)) return;
+    refuse(Verdict::undetermined,
+           with_advice(
+               fmt::format("x is not determined: {} may be all that holds the model.", errors_in_words()),
+               null_vector_));
   }
 
-  void judge_last_digits() {
-    const std::optional<RoundedBody> body = find_rounded_body(tools_, inverse_);
-    if (!body) return;
+  void judge_rounded_body(Candidate<E> weakest) {
+    const double rounding = rounding_that_holds_a_body(tools_, look_, inverse_, weakest);
+    if (rounding == 0) return;
     const std::string finding = fmt::format(
         "x is not determined: the entries seem to have been rounded, by {:.0e} of their size, and that may "
-        "be all "
-        "that holds the model.",
-        body->rounding);
+        "be all that holds the model.",
+        rounding);
     refuse(Verdict::undetermined, fmt::format("{} Look for weak or missing supports. {}",
-                                              followed_by(finding, body->moving), kAdviceIfExact));
+                                              followed_by(finding, null_vector_), kAdviceIfExact));
   }
 
   // A certificate vouches for the columns.
@@ -288,30 +289,49 @@ class Search {
     judge(rows_of_noise(system_, b_), "row", "Look for missing supports or equations.");
   }
 
-  void judge_digits(const std::vector<RoundedLoad>& found, std::span<const Candidate<E>> candidates,
-                    bool of_matrix) {
-    for (std::size_t k = 0; solved() && k < found.size(); ++k) {
-      const auto& [rounding, change, is_measured, moving] = found[k];
-      if (!is_measured) return refuse_as_unmeasured(candidates[k].rhs);
-      if (change <= warning_level({.of_rhs = rounding})) continue;
-      answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, change);
-      rounding_of_loads_ = std::max(rounding_of_loads_, rounding);
-      if (change < kUndetermined) continue;
-      const std::string finding = fmt::format(
-          "x is not determined: {} seems to have been rounded, by {:.0e} of its size, and that can change x "
-          "by {}.",
-          of_matrix ? "the matrix" : fmt::format("right-hand side {}", candidates[k].rhs), rounding,
-          in_words(change));
-      refuse(Verdict::undetermined,
-             fmt::format("{} Send the {} with all their digits. {}", followed_by(finding, moving),
-                         of_matrix ? "entries" : "loads", kAdviceIfExact));
+  // Rounding that matters would leave no x of few digits. Then b is the exact product of short numbers.
+  bool is_round(Trial<E> trial) const {
+    constexpr int kMostDigits = 6;
+    constexpr double kRound = 1e-4;  // of a unit in the last of them
+    Vector<E> x(b_.rows);
+    gate_.unscale(trial, x);
+    const std::span<double> numbers = as_reals(std::span(x));
+    double unit = std::pow(10., std::floor(std::log10(max_abs<E>({x.data(), b_.rows, 1, b_.rows}))));
+    for (int digits = 1; digits <= kMostDigits; ++digits, unit /= 10) {
+      std::set<double> multiples;
+      double off = 0;
+      for (auto number = numbers.begin(); number != numbers.end() && off < kRound; ++number) {
+        off = worst(off, std::abs(std::remainder(*number, unit)) / unit);
+        if (multiples.size() < 2 && std::abs(*number) > unit / 2)
+          multiples.insert(std::round(std::abs(*number) / unit));
+      }
+      // A single size is round by chance more often.
+      if (off < (multiples.size() < 2 ? kRound / 10 : kRound)) return true;
     }
+    return false;
   }
 
-  // The verdict goes by the stated sizes, but the report is of x as it stands.
-  void restate_forward_errors(std::span<Candidate<E>> candidates) {
-    answer_.forward_error_estimate =
-        error_in_own_units(tools_, inverse_, candidates, answer_.forward_error_estimate);
+  // A right-hand side has the error that its own digits show, whichever others share its batch.
+  void judge_each_by_its_errors(std::span<Candidate<E>> candidates) {
+    std::map<Index, double> shown;
+    system_.compute([&] {
+      for (std::size_t k = 0; k < candidates.size() && !system_.entry_errors.rhs_is_vouched_for; ++k) {
+        const double rounding = rounding_of_loads(as_reals(std::span(b_.column(rhs_[k]), b_.rows)));
+        if (rounding > std::max(system_.entry_errors.of_rhs, shown[candidates[k].rhs]) &&
+            !is_round(*candidates[k].trial))
+          shown[candidates[k].rhs] = rounding;
+      }
+    });
+    std::map<double, std::vector<Candidate<E>>> by_error;
+    for (const Candidate<E>& candidate : candidates) by_error[shown[candidate.rhs]].push_back(candidate);
+    for (auto& [error, alike] : by_error) {
+      RemoteSystem<E> system = system_;
+      system.entry_errors.of_rhs = std::max(system.entry_errors.of_rhs, error);
+      shown_by_loads_ = error;
+      if (solved()) judge_forward_errors({system, gate_, corrector_}, alike);
+      for (const Candidate<E>& judged : alike)
+        *std::ranges::find(candidates, judged.trial, &Candidate<E>::trial) = judged;
+    }
   }
 
   void refuse_as_unmeasured(Index rhs) {
@@ -329,10 +349,12 @@ class Search {
                        system_.rhs_of(column), errors.normwise, errors.unguarded));
   }
 
-  void judge_forward_errors(std::span<Candidate<E>> candidates) {
-    const std::vector<ForwardError> found = find_forward_errors(tools_, inverse_, candidates);
+  void judge_forward_errors(const Tools<E>& tools, std::span<Candidate<E>> candidates) {
+    const std::vector<ForwardError> found = find_forward_errors(tools, inverse_, candidates);
+    double estimate = 0;
     for (std::size_t k = 0; solved() && k < found.size(); ++k) {
-      answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, found[k].estimate);
+      estimate = std::max(estimate, found[k].estimate);
+      answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, estimate);
       if (!gate_.passes(candidates[k].errors)) {
         refuse_for_residual(candidates[k].errors, candidates[k].rhs);
       } else if (!found[k].is_measured) {
@@ -341,14 +363,30 @@ class Search {
         refuse_as_undetermined(found[k], candidates[k].rhs);
       }
     }
+    if (solved() && !system_.scaling.size_exponents.empty()) {
+      const ForwardError own = error_in_own_units(tools, inverse_, candidates, estimate);
+      estimate = own.estimate;
+      answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, estimate);
+      if (estimate >= kUndetermined) refuse_as_far_under_its_scales(own);
+    }
+    if (estimate > warning_level(tools.system.entry_errors) && estimate > worst_warned_.estimate)
+      worst_warned_ = {estimate, entry_error()};
+  }
+
+  // A sound patch test has such numbers too, so the reason says how to go on.
+  void refuse_as_far_under_its_scales(const ForwardError& found) {
+    refuse(found.is_certain || !system_.low_precision() ? Verdict::undetermined : Verdict::inaccurate,
+           fmt::format("x is not determined: it is far under its stated scales, and {} can change it by {}. "
+                       "Check the scales, or send the numbers with all their digits. If those unknowns are "
+                       "meant to vanish, as in a patch test, set --entry-error 0 to accept that.",
+                       errors_in_words(), in_words(found.estimate)));
   }
 
   void refuse_as_undetermined(const ForwardError& found, Index rhs) {
     answer_.forward_error_estimate = std::min(found.change, std::numeric_limits<double>::max());
-    const std::string finding = fmt::format(
-        "x is not determined: relative errors of {:.0e} in the entries can change it by {}, for right-hand "
-        "side {}.",
-        entry_error(), in_words(found.change), rhs);
+    const std::string finding =
+        fmt::format("x is not determined: {} can change it by {}, for right-hand side {}.", errors_in_words(),
+                    in_words(found.change), rhs);
     refuse(found.is_certain || !system_.low_precision() ? Verdict::undetermined : Verdict::inaccurate,
            with_advice(finding, found.moving));
   }
@@ -363,10 +401,21 @@ class Search {
            with_advice(finding, null_vector_));
   }
 
+  double entry_error() const {
+    return std::max({kEpsilon, system_.entry_errors.of_matrix, system_.entry_errors.of_rhs, shown_by_loads_});
+  }
+
+  std::string errors_in_words() const {
+    const bool is_shown = entry_error() == std::max(shown_by_loads_, system_.entry_errors.shown.value_or(0));
+    return fmt::format("relative errors of {:.0e} in the {}{}", entry_error(),
+                       entry_error() == shown_by_loads_ ? "loads" : "entries",
+                       is_shown ? ", which seem to have been rounded," : "");
+  }
+
   std::string with_advice(const std::string& finding, std::string_view moving) const {
     return followed_by(
         fmt::format("{} Look for weak or missing supports. {}", followed_by(finding, moving), kAdviceOnUnits),
-        entry_error() > kEpsilon ? "If the entries are known better, send float64, or set --entry-error."
+        entry_error() > kEpsilon ? followed_by("Send the numbers with all their digits.", kAdviceIfExact)
                                  : "");
   }
 
@@ -383,13 +432,16 @@ class Search {
           answer_.forward_error_estimate =
               std::max(answer_.forward_error_estimate,
                        std::min(1.0, std::numeric_limits<double>::denorm_min() / largest));
+          if (answer_.forward_error_estimate >
+              std::max(warning_level(system_.entry_errors), worst_warned_.estimate))
+            worst_warned_ = {answer_.forward_error_estimate, entry_error()};
         }
       }
     });
     if (rounded.empty()) return;
     probe("numeric.x_left_range");
     for (const Measurement<E>& measurement : gate_.measure(rounded)) {
-      if (!gate_.passes(measurement.errors)) {
+      if (!gate_.passes(measurement.errors) || answer_.forward_error_estimate >= kUndetermined) {
         return refuse(Verdict::unrepresentable,
                       "The solution is too large or too small for FP64 (about 1e-308 to "
                       "1e308). Choose other units for the unknowns or the loads.");
@@ -414,10 +466,10 @@ class Search {
   }
 
   void warn_of_few_digits() {
-    const double error = answer_.forward_error_estimate, condition = answer_.condition_estimate;
-    if (error <= warning_level(system_.entry_errors)) return;
+    const double error = worst_warned_.estimate, condition = answer_.condition_estimate;
+    if (error == 0) return;
     const int digits = std::max(0, int(-std::log10(error)));
-    const bool ill_conditioned = condition * entry_error() * 1000 >= error;
+    const bool ill_conditioned = condition * worst_warned_.entry_error * 1000 >= error;
     const std::string cause =
         ill_conditioned
             ? fmt::format(
@@ -429,11 +481,24 @@ class Search {
     answer_.warning = fmt::format(
         "Only about {} of the 16 digits of x's largest entries can be trusted, given errors of {:.0e} in the "
         "entries: {}.",
-        digits, entry_error(), cause);
+        digits, worst_warned_.entry_error, cause);
     if (ill_conditioned) answer_.warning = followed_by(answer_.warning, null_vector_);
   }
 
+  // Rounding may have left no trace in the numbers, and then only their owner knows.
+  void warn_of_digits_needed() {
+    const EntryErrors& errors = system_.entry_errors;
+    if (answer_.digits_needed <= kUsualDigits || errors.scrutiny == Scrutiny::none ||
+        !answer_.warning.empty())
+      return;
+    answer_.warning = fmt::format(
+        "x can be trusted only if the entries are good to {} digits. If they may have been rounded to fewer, "
+        "or have been through float32, state their error with --entry-error. {}",
+        answer_.digits_needed, kAdviceIfExact);
+  }
+
   const RemoteSystem<E>& system_;
+  const Look<E>& look_;
   const Gate<E> gate_;
   View<const E> b_;
   Corrector<E> corrector_{
@@ -442,11 +507,13 @@ class Search {
   std::vector<Index> rhs_;
   std::vector<Refinement<E>> batch_;  // theirs first
   InverseNorms inverse_;
-  std::string null_vector_;  // of the probe's solution, in which the weakest directions stand out
-  bool sound_ = false;       // the factors are as good as their precision allows
-  bool has_short_loads_ = false;
-  double rounding_of_loads_ = 0;  // that only their digits show, if it matters
-  Answer<E> answer_{{.verdict = Verdict::solved, .judged = system_.entry_errors}};
+  std::string null_vector_;    // of the probe's solution, in which the weakest directions stand out
+  bool sound_ = false;         // the factors are as good as their precision allows
+  double shown_by_loads_ = 0;  // the rounding of those that are being judged, if only their digits show it
+  struct {
+    double estimate = 0, entry_error = 0;
+  } worst_warned_;
+  Answer<E> answer_{{.verdict = Verdict::solved}};
 };
 
 // All other findings rest on exact products alone.
@@ -464,10 +531,11 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
           "a start has the shape of b");
   Index passes = 0;
   RemoteSystem<E> counted = system;
+  Look<E> look(counted);
   std::optional<Search<E>> search;
   counted.multiply = [&](View<const E> x, Summation summation) {
     if (system.before_pass) system.before_pass([&] { return search->iterates(); });
-    return ++passes, system.multiply(x, summation);
+    return ++passes, look.multiply(x, summation);
   };
   if (system.multiply_adjoint)
     counted.multiply_adjoint = [&](View<const E> y) { return ++passes, system.multiply_adjoint(y); };
@@ -475,13 +543,13 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   // factors know nothing.
   if (system.ties && system.ties->magnification >= kTightTies && !system.fine)
     counted.fine = stored_as_copy(counted);
-  Answer<E> answer = search.emplace(counted, b).run();
+  Answer<E> answer = search.emplace(counted, look, b).run();
   const bool deserves_patience =
       system.rough && !counted.fine && (system.ties || system.n() >= kWorthPatience);
   if ((system.fine || deserves_patience) && copy_may_be_to_blame(answer)) {
     if (system.fine) probe("numeric.searched_again_without_the_copy");
     counted.fine = system.ties || deserves_patience ? std::optional(stored_as_copy(counted)) : std::nullopt;
-    answer = search.emplace(counted, b).run();
+    answer = search.emplace(counted, look, b).run();
   }
   answer.passes = passes;
   return answer;

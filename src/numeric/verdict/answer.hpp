@@ -30,6 +30,7 @@ struct Findings {
   Index refinement_steps = 0;
   Index passes = 0;  // products with the stored A
   EntryErrors judged = {};
+  int digits_needed = 0;  // by the entries, so that their rounding cannot change x by a tenth
 
   Certificate certificate() const { return {condition_estimate, log2_inverse_norm, judged}; }
 };

@@ -430,8 +430,8 @@ std::vector<ForwardError> find_forward_errors(const Tools<E>& tools, const Inver
 }
 
 template <Entry E>
-double error_in_own_units(const Tools<E>& tools, const InverseNorms& inverse,
-                          std::span<Candidate<E>> candidates, double estimate) {
+ForwardError error_in_own_units(const Tools<E>& tools, const InverseNorms& inverse,
+                                std::span<Candidate<E>> candidates, double estimate) {
   RemoteSystem<E> plain = tools.system;
   const Wide largest_size =
       wide_power_of_two(std::ranges::max(std::exchange(plain.scaling.size_exponents, {})));
@@ -445,12 +445,19 @@ double error_in_own_units(const Tools<E>& tools, const InverseNorms& inverse,
           bound, narrowed(estimate * largest_size * size_in(tools.system.scaling) / size_in(plain.scaling)));
     }
   });
-  if (bound <= std::max(warning_level(plain.entry_errors), 2 * estimate)) return bound;
+  if (bound < kUndetermined && bound <= std::max(warning_level(plain.entry_errors), 2 * estimate))
+    return {.estimate = bound};
   const Tools<E> in_own_units{plain, tools.gate, tools.corrector};
-  for (const ForwardError& found :
-       find_forward_errors(in_own_units, {inverse.scaled, inverse.weighted * largest_size}, candidates))
-    estimate = std::max(estimate, found.is_measured ? found.estimate : bound);
-  return std::min(estimate, bound);
+  ForwardError worst_found{.estimate = estimate};
+  for (ForwardError& found :
+       find_forward_errors(in_own_units, {inverse.scaled, inverse.weighted * largest_size}, candidates)) {
+    // What swamps x counts, whether or not these factors happen to leave an error as large.
+    found.estimate = found.change >= kUndetermined ? found.change
+                     : found.is_measured           ? std::min(found.estimate, bound)
+                                                   : bound;
+    if (found.estimate > worst_found.estimate) worst_found = found;
+  }
+  return worst_found;
 }
 
 template <Entry E>
@@ -458,10 +465,11 @@ bool may_be_singular_within_errors(const Tools<E>& tools, const InverseNorms& in
   return Inquiry<E>(tools, inverse, {&weakest, 1}).scaled_change_by_entries() >= 1;
 }
 
-#define INSTANTIATE(E)                                                                                       \
-  template double error_in_own_units(const Tools<E>&, const InverseNorms&, std::span<Candidate<E>>, double); \
-  template bool may_be_singular_within_errors(const Tools<E>&, const InverseNorms&, Candidate<E>);           \
-  template std::vector<ForwardError> find_forward_errors(const Tools<E>&, const InverseNorms&,               \
+#define INSTANTIATE(E)                                                                                    \
+  template ForwardError error_in_own_units(const Tools<E>&, const InverseNorms&, std::span<Candidate<E>>, \
+                                           double);                                                       \
+  template bool may_be_singular_within_errors(const Tools<E>&, const InverseNorms&, Candidate<E>);        \
+  template std::vector<ForwardError> find_forward_errors(const Tools<E>&, const InverseNorms&,            \
                                                          std::span<Candidate<E>>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -37,8 +37,8 @@ std::vector<ForwardError> find_forward_errors(const Tools<E>& tools, const Inver
 // With stated sizes, those figures are in multiples of them. Given the largest estimate, this returns one
 // that also holds beside the largest entry of x itself. It measures again only where that would be a warning.
 template <Entry E>
-double error_in_own_units(const Tools<E>& tools, const InverseNorms& inverse,
-                          std::span<Candidate<E>> candidates, double estimate);
+ForwardError error_in_own_units(const Tools<E>& tools, const InverseNorms& inverse,
+                                std::span<Candidate<E>> candidates, double estimate);
 
 // Those figures are of first order. They mean nothing if the entries' errors can make the matrix singular,
 // and so change even the `weakest` motion, a solution that it dominates, by its own size.

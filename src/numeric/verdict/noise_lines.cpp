@@ -155,6 +155,13 @@ class Sample {
            (lines_.are_near_epsilon && 4 * std::ssize(lines_.faint) <= n_);
   }
 
+  // As the tractions on a few small elements do, which come at least in threes.
+  bool fall_off_from_their_own_elements() const {
+    return lines_.faint.size() >= 3 && std::ranges::all_of(faint_, [this](const Form& form) {
+             return form.peaks_on_diagonal && 2 * form.faint > n_ && !form.is_flat();
+           });
+  }
+
  private:
   const FaintLines& lines_;
   const Index n_;
@@ -202,7 +209,8 @@ std::vector<Index> columns_of_noise(const RemoteSystem<E>& system) {
     const Sample sample(system, columns, false);
     if (sample.is_formless()) return columns.faint;
     const Form& form = sample.first();
-    if (form.faint == 0 || (form.typed > 0 && !was_hidden)) continue;
+    if (form.faint == 0 || (form.typed > 0 && !was_hidden) || sample.fall_off_from_their_own_elements())
+      continue;
     // Many full ones are the tractions of a very small body, whose entries fall off with the distance.
     const bool is_sparse = (was_hidden ? 16 : 4) * form.faint <= n;
     if (are_few(columns.faint, n) ? columns.are_near_epsilon

@@ -1,25 +1,17 @@
 #pragma once
 
-#include "numeric/refinement/condition.hpp"
-#include "numeric/refinement/refinement.hpp"
+#include "numeric/verdict/forward_error.hpp"
+#include "numeric/verdict/look.hpp"
 
-// Short numbers may be rounded or exact, long ones may be noisy, and no file says which. Taking them all for
-// inexact would refuse many sound systems. So errors that only the numbers show count for one question: are
-// they all that holds a floating body?
+// Errors that do not show in every entry count for one question: are they all that holds a floating body?
 namespace farsolve::numeric {
 
-struct RoundedBody {
-  double rounding;     // beside the entries
-  std::string moving;  // from describe_null_vector()
-};
-
-// Finds one if the sums of the rows, or of the columns, are errors that give the softest motion its stiffness
-// (see line_sums.hpp). Or if a few motions are far softer than all others, as chance would not make them, and
-// the last digits of the columns that they move can account for that. A slender body needs no such gap if its
-// forces show their rounding (see near_misses.hpp).
-// It takes nothing unless the system's Scrutiny asks for it, then three solves, and for such motions up to
-// three passes.
+// Returns their relative size if so, and else zero. There are two signs of that:
+// - Most entries are short, and their rounding can change the `weakest` motion by its own size.
+// - Every row nearly sums to zero, as a free body's do, and what is left is noise of either sign.
+// It takes no solve and no pass unless the look shows one of them.
 template <Entry E>
-std::optional<RoundedBody> find_rounded_body(const Tools<E>& tools, const InverseNorms& inverse);
+double rounding_that_holds_a_body(const Tools<E>& tools, const Look<E>& look, const InverseNorms& inverse,
+                                  Candidate<E> weakest);
 
 }  // namespace farsolve::numeric

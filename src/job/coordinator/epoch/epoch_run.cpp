@@ -4,6 +4,7 @@
 
 #include "core/probe.hpp"
 #include "job/protocol/hold_points.hpp"
+#include "job/protocol/stated_accuracy.hpp"
 #include "numeric/refinement/determinant.hpp"
 #include "scheduler/ladder.hpp"
 
@@ -210,7 +211,7 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
   };
   run_in_fibers(remote);
   remote.certificate = certificate_;
-  remote.seed = job_journal_.attempt().factors();  // drawn after the commit, and the same in every epoch
+  remote.seed = seed_of(job);
   if (carried_.serve_guest) {
     carried_.serve_guest(
         held_system<E>(services_, job,

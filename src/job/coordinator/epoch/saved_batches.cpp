@@ -26,6 +26,7 @@ Findings worst_of(const Findings& one, const Findings& other) {
     worst.*error = std::max(one.*error, other.*error);
   if (worst.warning.empty()) worst.warning = one.warning + other.warning;
   worst.refinement_steps = std::max(one.refinement_steps, other.refinement_steps);
+  worst.digits_needed = std::max(one.digits_needed, other.digits_needed);
   worst.passes = one.passes + other.passes;
   return worst;
 }

@@ -38,5 +38,25 @@ TEST(StatedAccuracy, TheCoarserErrorWinsUnlessTheseVeryNumbersAreCalledExact) {
   expect(0, 0, Scrutiny::none);
 }
 
+TEST(StatedAccuracy, AVerdictOfAnEarlierReleaseKeepsTheErrorThatItWentBy) {
+  pb::Job job;
+  job.mutable_matrix()->set_rounding(0x1p-23), job.mutable_matrix()->set_entry_error(1e-12);
+  EXPECT_EQ(reported_entry_error(job), 0x1p-23);
+  job.mutable_accuracy()->set_condition_estimate(100);
+  EXPECT_EQ(reported_entry_error(job), 1e-12);
+  job.mutable_accuracy()->set_judged_entry_error(0x1p-23);
+  EXPECT_EQ(reported_entry_error(job), 0x1p-23);
+}
+
+TEST(StatedAccuracy, TheSeedFollowsFromTheMatrixAlone) {
+  pb::Job job, other;
+  job.mutable_matrix()->mutable_manifest()->add_digests("one");
+  *other.mutable_matrix() = job.matrix();
+  other.set_id("other"), other.mutable_matrix()->set_bucket("other"), other.add_attempts()->set_factors(7);
+  EXPECT_EQ(seed_of(job), seed_of(other));
+  other.mutable_matrix()->mutable_manifest()->set_digests(0, "two");
+  EXPECT_NE(seed_of(job), seed_of(other));
+}
+
 }  // namespace
 }  // namespace farsolve::job

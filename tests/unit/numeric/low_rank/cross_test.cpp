@@ -153,7 +153,7 @@ TEST(Cross, InterfacesSpringsAndCracksAreFoundBlockByBlock) {
   for (const auto design : {bem::layers, bem::slit, bem::contact_springs}) {
     Posed<double> posed = engineered(design(n, examples::Noise(1)));
     const auto answer = posed.solve(300);
-    EXPECT_EQ(answer.verdict, Verdict::solved);
+    EXPECT_EQ(answer.verdict, Verdict::solved) << answer.reason;
   }
 }
 

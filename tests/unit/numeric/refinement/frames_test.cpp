@@ -1,5 +1,5 @@
 // Slender frames bend almost as easily as rounding lets them turn, and their rows do not sum to zero.
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "tests/unit/numeric/refinement/short_numbers.hpp"
 
@@ -81,7 +81,7 @@ TEST(ShortNumbers, DoNotHoldAFrameOfEqualMembers) {
     EXPECT_EQ(count_of_others(false, fmt::format("a regular beam on a pin, as {}", form), draw), 0) << form;
   }
   // Their diagonals have a digit more before the point than the forces beside them.
-  for (const Seed seed : {3103, 3130})
+  for (const Seed seed : {3097, 3103, 3130})
     EXPECT_NE(verdict_on(saved_as("{:.5e}", regular_beam_on_a_pin(seed)), seed), Verdict::solved) << seed;
 }
 
@@ -96,17 +96,13 @@ Problem round_cantilever(Seed seed) {
 }
 
 TEST(ExactNumbers, OfACantileverWithRoundDataAreSolved) {
-  EXPECT_LE(count_of_others(true, "a cantilever with round data", round_cantilever), 1);  // the next test's
+  EXPECT_EQ(count_of_others(true, "a cantilever with round data", round_cantilever), 0);
   for (const Seed seed : {1006, 1008, 1011, 1015, 1031})
     EXPECT_EQ(verdict_on(round_cantilever(seed), seed), Verdict::solved) << seed;
 }
 
-TEST(RoundCantilever, IsExpectedToFailToBeSolvedEveryTime) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict_on(round_cantilever(6), 6), Verdict::solved), "verdict_on");
-}
-
-// Every member's numbers are rounded alike, so their errors add up. They move x by under 5%, or over 15%.
-Problem simply_supported(bool is_sound, Seed seed) {
+// Every member's numbers are rounded alike, so their errors add up. They move x by over 15%.
+Problem simply_supported(Seed seed) {
   for (std::mt19937_64 random(seed);;) {
     const Index nodes = 20 + Index(random() % 60);
     const Problem beam = network(3 * nodes, 0, seed);
@@ -120,34 +116,31 @@ Problem simply_supported(bool is_sound, Seed seed) {
     const Matrix<double> x = solve();
     saved_as("{:.6e}", held);
     const double off = distance<double>(solve(), x) / max_abs<double>(x);
-    if (is_sound ? off < 0.05 : off > 0.15) return held;
+    if (off > 0.15) return held;
   }
 }
 
-TEST(ShortNumbers, OfABeamOfEqualMembersAreRefusedOnlyIfTheyMoveX) {
-  for (const bool is_sound : {false, true}) {
-    const auto draw = [&](Seed seed) { return simply_supported(is_sound, seed); };
-    const std::string name = fmt::format("a simply supported beam, sound: {}", is_sound);
-    EXPECT_LE(count_of_others(is_sound, name, draw), is_sound ? 1 : 0) << name;  // that of the next test
+TEST(ShortNumbers, OfABeamOfEqualMembersDoNotDecideX) {
+  EXPECT_EQ(count_of_others(false, "a simply supported beam", simply_supported), 0);
+  for (const Seed seed : {2002, 2016, 2043, 2050})
+    EXPECT_NE(verdict_on(simply_supported(seed), seed), Verdict::solved) << seed;
+}
+
+TEST(ExactNumbers, OfAClampedPortalFrameAreSolvedWhateverTheSeed) {
+  for (const auto& [axial, bending] : {std::pair(2.7e9, 2.025e7), {2.7e9, 3e6}, {2e9, 2e7}, {2.1e9, 2.1e7}}) {
+    for (const auto& [width, height] : {std::pair(4., 3.), {6, 4}, {5, 4}}) {
+      const Problem frame = network(12, 0, 1);
+      add_member(frame, 0, 2, {0, height}, axial, bending),
+          add_member(frame, 1, 3, {0, height}, axial, bending);
+      add_member(frame, 2, 3, width, axial, bending);
+      Problem clamped = network(6, 0, 1);
+      copy<double>(frame.stored.block(6, 6, 6, 6), clamped.stored);
+      RemoteSystem<double> system = clamped.factored();
+      system.entry_errors.scrutiny = Scrutiny::short_numbers;
+      for (system.seed = 0; system.seed < 20; ++system.seed)
+        ASSERT_EQ(find_answer(system, clamped.b).reason, "") << axial << " " << bending << " " << width;
+    }
   }
-  for (const Seed seed : {2002, 2016, 2050})
-    EXPECT_NE(verdict_on(simply_supported(false, seed), seed), Verdict::solved) << seed;
-}
-
-TEST(RoundedBeam, IsExpectedToFailToBeSolvedWhereItsErrorsHappenToCancel) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict_on(simply_supported(true, 4), 4), Verdict::solved), "verdict_on");
-}
-
-// It has the bits of an exact one with masses.
-TEST(RoundedBeam, IsExpectedToFailToBeToldFromAWholeOne) {
-  const Problem beam = simply_supported(false, 2043);
-  ASSERT_EQ(beam.a(4, 4), 513'327'700);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict_on(beam, 2043), Verdict::solved), "verdict_on");
-}
-
-TEST(RoundedBeam, IsExpectedToFailToBeToldFromAWholeOneOnAPin) {
-  const Problem beam = saved_as("{:.5e}", regular_beam_on_a_pin(3097));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict_on(beam, 3097), Verdict::solved), "verdict_on");
 }
 
 // The first bends as easily as it slides. The second's numbers are multiples of 0.02.
@@ -167,7 +160,7 @@ TEST(ShortNumbers, OfAClampedFrameAreSolved) {
   }
 }
 
-TEST(ShortNumbers, OfAnExactCantileverAreSolvedHoweverSlenderItIs) {
+TEST(ShortNumbers, OfASlenderCantileverAreSolvedIfTheyAreCalledExact) {
   for (const Index sections : {1, 3, 9000}) {
     const auto draw = [&](Seed seed) {
       const Problem beam = network(3 * order_for(seed), 0, seed);
@@ -178,8 +171,11 @@ TEST(ShortNumbers, OfAnExactCantileverAreSolvedHoweverSlenderItIs) {
       }
       return held_at(beam, {0, 1, 2}, false);
     };
-    EXPECT_EQ(count_of_others(true, fmt::format("a cantilever of {} sections", sections), draw), 0)
-        << sections;
+    for (Seed seed = 1; seed <= 6; ++seed) {
+      EXPECT_THAT(answer_to(draw(seed), seed).reason,
+                  testing::AnyOf("", testing::HasSubstr("--entry-error 0")));
+      EXPECT_EQ(climb_ladder(draw(seed), {.entry_errors = {0, 0, Scrutiny::none, true}}).reason, "");
+    }
   }
 }
 

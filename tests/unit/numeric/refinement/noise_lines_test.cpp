@@ -3,7 +3,6 @@
 
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/unit/numeric/refinement/exact.hpp"
 #include "tests/unit/numeric/refinement/short_numbers.hpp"
@@ -166,7 +165,7 @@ TEST(StatedScales, LeaveTheErrorEstimateOneOfXAsItStands) {
 }
 
 // Tractions of 1 are lost in float32's loads, which are then those of a patch test that needs these sizes.
-TEST(StatedScales, IsExpectedToFailToRefuseAnXThatIsFarUnderThem) {
+TEST(StatedScales, DoNotPassAnXThatIsFarUnderThemAndMostlyError) {
   Problem problem("dam", 150);
   const Matrix<double> x(problem.n, 1);
   std::vector<double> sizes;
@@ -176,10 +175,23 @@ TEST(StatedScales, IsExpectedToFailToRefuseAnXThatIsFarUnderThem) {
   }
   problem.aim_at(x);
   for (double& load : problem.b.buffer().as<double>()) load = float(load);
-  const Answer<double> answer = climb_ladder(problem, {.scales = sizes, .entry_errors = {.of_rhs = 0x1p-23}});
-  const double error = answer.verdict == Verdict::solved ? distance<double>(answer.x, x) : 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.1), "error");
-  EXPECT_NE(answer.warning, "");
+  for (const bool low_rank : {false, true}) {
+    const Answer<double> refusal = climb_ladder(problem, {.low_rank = low_rank, .scales = sizes});
+    EXPECT_EQ(refusal.verdict, Verdict::undetermined);
+    EXPECT_THAT(refusal.reason, testing::HasSubstr("--entry-error 0"));
+    const JobOptions exact{
+        .low_rank = low_rank, .scales = sizes, .entry_errors = {0, 0, Scrutiny::none, true}};
+    EXPECT_EQ(climb_ladder(problem, exact).reason, "");
+  }
+}
+
+TEST(FaintColumns, ThatFallOffFromAFewSmallSupportsAreTractions) {
+  const Problem problem = network(200, 0, 1);
+  for (Index i = 0; i < problem.n; ++i) {
+    for (Index j = 0; j < problem.n; ++j)
+      problem.a(i, j) = (i == j ? 2 : 0.3 / std::abs(double(i - j))) * (j % 50 == 7 ? 1e-15 : 1);
+  }
+  for (std::uint64_t way = 0; way < 6; ++way) EXPECT_EQ(answer_to(problem, way).reason, "") << way;
 }
 
 }  // namespace

@@ -19,8 +19,7 @@ TEST(LastDigits, NoneOfALargeMatrixsExactPartsLooksRounded) {
 }
 
 TEST(RoundedNumbers, DoNotHoldAFloatingBody) {
-  for (const char* form :
-       {"single", "single as text", "{:.11e}", "{:g}", "{:.3e}", "{:.8f}", "{:.4f}", "{:.3f}"}) {
+  for (const char* form : {"single", "single as text", "{:.11e}", "{:g}", "{:.3e}", "{:.8f}", "{:.4f}"}) {
     const auto body = [&](std::uint64_t seed) {
       return saved_as(form, Problem("unsupported-balanced", order_for(seed), seed));
     };
@@ -46,7 +45,7 @@ TEST(RoundedNumbers, DoNotHoldAFloatingBody) {
 }
 
 TEST(RoundedNumbers, OfAHeldBodyAreSolved) {
-  for (const char* form : {"single", "{:g}", "{:.3e}"}) {
+  for (const char* form : {"single", "{:g}"}) {
     for (const char* family : {"dam", "bridge", "thin-walled"}) {
       const auto body = [&](std::uint64_t seed) {
         return saved_as(form, Problem(family, order_for(seed), seed));
@@ -62,8 +61,8 @@ TEST(RoundedNumbers, OfAHeldBodyAreSolved) {
   }
 }
 
-TEST(ShortNumbers, ThatAreExactAreSolvedHoweverSoftTheModelIs) {
-  for (const char* form : {"single", "{:.0f}", "{:.1f}", "{:.2f}", "{:.3f}", "{:.1e}"}) {
+TEST(ShortNumbers, ThatAreWholeOrHaveUnderFourDigitsAreSolvedHoweverSoftTheModelIs) {
+  for (const char* form : {"{:.0f}", "{:.1f}", "{:.1e}", "{:.2e}"}) {
     const auto random = [&](std::uint64_t seed) {
       const Index n = seed % 2 ? order_for(seed) : 5 + Index(seed % 23);
       Problem problem(n);
@@ -76,9 +75,10 @@ TEST(ShortNumbers, ThatAreExactAreSolvedHoweverSoftTheModelIs) {
   for (const Index reach : {1, 5, 1000}) {
     for (const Index grounded : {1, 1000}) {
       const auto springs = [&](std::uint64_t seed) {
-        const Problem problem = network(order_for(seed), reach, seed, 0.01);
-        for (Index i = 0; i < std::min(grounded, problem.n); ++i) problem.a(i, i) += 0.01;
-        return saved_as("{:.2f}", problem);
+        const Problem problem = network(order_for(seed), reach, seed, 1);
+        for (Index i = 0; i < std::min(grounded, problem.n); ++i) problem.a(i, i) += 0x1p-10;
+        for (double& entry : problem.stored.buffer().as<double>()) entry *= 1024;
+        return problem;
       };
       EXPECT_EQ(count_of_others(true, fmt::format("exact springs to {}, {} held", reach, grounded), springs),
                 0)
@@ -87,6 +87,63 @@ TEST(ShortNumbers, ThatAreExactAreSolvedHoweverSoftTheModelIs) {
   }
   const auto hilbert = [](std::uint64_t seed) { return Problem("hilbert", 5 + Index(seed % 6)); };
   EXPECT_EQ(count_of_others(true, "Hilbert's", hilbert), 0);
+}
+
+TEST(ShortNumbers, ThatMayDecideXAreRefusedUntilTheyAreCalledExact) {
+  const Problem net = network(100, 5, 1, 0.01);
+  net.a(0, 0) += 0.01;
+  const Answer<double> refusal = answer_to(saved_as("{:.2f}", net), 0);
+  EXPECT_THAT(refusal.reason, testing::HasSubstr("--entry-error 0"));
+  EXPECT_EQ(refusal.judged.shown, 5e-4);
+  const Answer<double> answer = climb_ladder(net, {.entry_errors = {0, 0, Scrutiny::none, true}});
+  EXPECT_EQ(answer.reason + answer.warning, "");
+}
+
+TEST(ShortNumbers, OfAMatrixTooLargeToSeeWholeShowInSomeColumnsAndTakeNoPass) {
+  const Problem problem = saved_as("{:.8e}", Problem("dominant", 1000));
+  RemoteSystem<double> system = problem.factored<float>();
+  system.entry_errors.scrutiny = Scrutiny::none;
+  const Index passes = find_answer(system, problem.b).passes;
+  system.entry_errors.scrutiny = Scrutiny::short_numbers;
+  const Answer<double> first = find_answer(system, problem.b);
+  EXPECT_EQ(first.passes, passes);
+  EXPECT_DOUBLE_EQ(first.judged.of_matrix, 5e-9);
+
+  system.certificate = first.certificate();
+  system.multiply = [multiply = system.multiply](View<const double> x, Summation summation) {
+    EXPECT_EQ(x.cols, 1) << "a certificate spares the look";
+    return multiply(x, summation);
+  };
+  EXPECT_DOUBLE_EQ(find_answer(system, problem.b).judged.of_matrix, 5e-9);
+}
+
+TEST(DigitsNeeded, AreEnoughForAPrintAndAreWarnedOfAboveSeven) {
+  for (const char* family : {"dominant", "condition-1e4", "condition-1e8", "dam"}) {
+    const Problem problem(family, 90);
+    for (const bool low_rank : {false, true}) {
+      const Answer<double> answer = climb_ladder(problem, {.low_rank = low_rank});
+      EXPECT_EQ(answer.warning.empty(), answer.digits_needed <= 7) << family;
+      EXPECT_EQ(answer.digits_needed > 7, family == std::string("condition-1e8")) << family;
+      const Problem printed =
+          saved_as(fmt::format("{{:.{}e}}", answer.digits_needed - 1), Problem(family, 90));
+      const Answer<double> other = climb_ladder(printed, {.entry_errors = {0, 0, Scrutiny::none, true}});
+      EXPECT_LT(distance<double>(other.x, answer.x), 0.1 * max_abs<double>(answer.x)) << family;
+    }
+  }
+}
+
+// The norms alone would ask for eight: the terms are largest in rows that the inverse hardly feels.
+TEST(DigitsNeeded, AreSharpenedBeforeTheyCauseAWarning) {
+  const Problem problem = network(200, 0, 1);
+  for (Index i = 0; i < problem.n; ++i) {
+    problem.a(i, i) = 1, problem.b(i, 0) = i > 1 ? std::sqrt(double(i)) : 0;
+    if (i == 1) problem.a(0, 1) = 1, problem.a(1, 0) = 1 - 1e-6 / 3;
+  }
+  for (const bool low_rank : {false, true}) {
+    const Answer<double> answer = climb_ladder(problem, {.low_rank = low_rank});
+    EXPECT_EQ(answer.reason + answer.warning, "");
+    EXPECT_LE(answer.digits_needed, 4);
+  }
 }
 
 // I − P in whole percent. Their condition is about a hundred.

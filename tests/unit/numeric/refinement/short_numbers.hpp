@@ -53,15 +53,25 @@ inline Problem regular_beam(Index members, double step, double bending, bool fro
 // A worker looks at each part. Here one part is all that it sees.
 enum class Seen { whole_matrix, first_row };
 
-inline Verdict verdict_on(const Problem& problem, std::uint64_t way, Seen seen = Seen::whole_matrix) {
+inline Answer<double> answer_to(const Problem& problem, std::uint64_t way, Seen seen = Seen::whole_matrix) {
   const auto numbers = problem.stored.buffer().as<const double>();
   const bool is_short = looks_rounded(seen == Seen::first_row ? numbers.first(problem.n) : numbers);
   const EntryErrors errors{.scrutiny = is_short ? Scrutiny::short_numbers : Scrutiny::usual};
-  return climb_ladder(problem, {.transpose = way % 2 == 1,
-                                .low_rank = way % 3 > 0,
-                                .entry_errors = errors,
-                                .fine_copy = way % 3 > 1})
-      .verdict;
+  return climb_ladder(
+      problem,
+      {.transpose = way % 2 == 1, .low_rank = way % 3 > 0, .entry_errors = errors, .fine_copy = way % 3 > 1});
+}
+
+inline Verdict verdict_on(const Problem& problem, std::uint64_t way, Seen seen = Seen::whole_matrix) {
+  return answer_to(problem, way, seen).verdict;
+}
+
+// For errors that do not show in every number: each draw is refused, or its x comes with a warning.
+inline void expect_no_silence(std::string_view name, const std::function<Problem(std::uint64_t)>& draw) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    const Answer<double> answer = answer_to(draw(seed), seed);
+    EXPECT_NE(answer.reason + answer.warning, "") << name << ", draw " << seed;
+  }
 }
 
 // Of the systems that `draw` gives. FARSOLVE_DRAWS asks for more than the usual, from FARSOLVE_FIRST_DRAW on.

@@ -228,7 +228,7 @@ TEST(Verdict, OnAnXThatIsMostlyZeroKeepsTheFactorsAlthoughEveryProductHasNoise) 
   EXPECT_LE(problem.errors_of(answer.x).guarded, 100 * kEpsilon);
 }
 
-TEST(Verdict, OnUnknownsThatTheEntriesSwampIsARefusalUntilTheirScalesAreStated) {
+TEST(Verdict, OnUnknownsThatTheEntriesSwampIsARefusalInAnyScalesUntilTheyAreCalledExact) {
   Problem problem("dominant", 12);
   std::vector<double> scales;
   for (Index j = 0; j < problem.n; ++j) {
@@ -244,9 +244,7 @@ TEST(Verdict, OnUnknownsThatTheEntriesSwampIsARefusalUntilTheirScalesAreStated) 
     EXPECT_THAT(refusal.reason,
                 AllOf(HasSubstr("--scales"), HasSubstr("move most are 11"), Not(HasSubstr("free to move"))));
     options.scales = scales;
-    const Answer<double> answer = climb_ladder(problem, options);
-    ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
-    EXPECT_LE(ExactSolution(problem).error_of(answer.x, scales), 1e-14);
+    EXPECT_THAT(climb_ladder(problem, options).reason, HasSubstr("--entry-error 0"));
   }
   for (const JobOptions& options : every_way({0, 0})) {
     const Answer<double> answer = climb_ladder(problem, options);

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "numeric/verdict/forward_error.hpp"
+
+namespace farsolve::numeric {
+
+// Much software keeps no more, and may leave no trace of that.
+inline constexpr int kUsualDigits = 7;
+
+// With so many digits in each entry of A and b, rounding cannot change x by a tenth. Each unknown is weighed
+// by its effect on the equations, so the figure is the same in any units.
+// It is a bound from the norms, which may be two digits too high. Where that could cause a warning, two
+// solves sharpen it. It takes no pass. Each candidate comes from the refinement in its place.
+template <Entry E>
+int digits_needed(const RemoteSystem<E>& system, const InverseNorms& inverse,
+                  std::span<const Candidate<E>> candidates, std::span<const Refinement<E>> refinements);
+
+}  // namespace farsolve::numeric
