@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/address.hpp"
 #include "core/site_sizes.hpp"
 
 namespace farsolve::lab {
@@ -76,6 +77,16 @@ void strike_off(const std::vector<NodeConfig>& nodes, Inventory& inventory, cons
     reject(options.inventory,
            fmt::format("the cluster in {} has the sites {}; to change them, see docs/deploy.md",
                        options.folder.string(), fmt::join(sites, ", ")));
+  }
+  // Every node has the list of the voters, so one cannot be dropped or moved by itself.
+  for (const VoterConfig& voter : nodes.front().voters) {
+    const std::string host = split_address(voter.peer_address)->host;
+    if (std::ranges::count(inventory.hosts_by_site[voter.site], host) > 0) continue;
+    reject(options.inventory,
+           fmt::format(
+               "site {} lacks {}, where {} runs. If that host stays, list it, even if you start no worker "
+               "there. If not, see \"Change the voters or the sites\" in docs/deploy.md",
+               voter.site, host, voter.name));
   }
   for (const NodeConfig& node : nodes) {
     if (node.role != Role::worker) continue;

@@ -92,14 +92,25 @@ def test_renewal_does_not_overwrite_the_authority_s_key_if_its_certificate_is_mi
 
 
 def test_what_would_split_a_cluster_is_refused_and_changes_nothing(scratch: Path) -> None:
-    init(scratch, ["n1", "n2"]).checked()
+    init(scratch, ["n1", "n2", "n4"]).checked()
     before = files(scratch)
-    assert "nodes/worker2.toml" in init(scratch, ["n1"]).stderr
-    assert init(scratch, ["n1", "n2"], "--set=encrypt=0").code == BAD_INPUT
+    assert "nodes/worker3.toml" in init(scratch, ["n1", "n2"]).stderr
+    assert init(scratch, ["n1", "n2", "n4"], "--set=encrypt=0").code == BAD_INPUT
     (scratch / "plan/ca.key").unlink()
-    assert "ca.key back" in init(scratch, ["n1", "n2", "n3"]).stderr
+    assert "ca.key back" in init(scratch, ["n1", "n2", "n4", "n3"]).stderr
     (scratch / "plan/ca.pem").unlink()
-    assert "ca.key back" in init(scratch, ["n1", "n2", "n3"]).stderr
+    assert "ca.key back" in init(scratch, ["n1", "n2", "n4", "n3"]).stderr
+    assert files(scratch) == before
+
+
+@pytest.mark.parametrize("deleted", [["worker2"], ["worker2", "voter2"]])
+def test_a_host_with_a_voter_is_dropped_only_by_changing_the_voters(scratch: Path, deleted: list[str]) -> None:
+    init(scratch, ["n1", "n2"]).checked()
+    for name in deleted:
+        (scratch / f"plan/nodes/{name}.toml").unlink()
+    before = files(scratch)
+    refusal = init(scratch, ["n1", "n3"])
+    assert refusal.code == BAD_INPUT and "n2, where voter2 runs" in refusal.stderr
     assert files(scratch) == before
 
 

@@ -62,10 +62,11 @@ def test_nodes_whose_addresses_have_all_changed_keep_their_folders(scratch):
 
 
 def test_a_worker_whose_file_is_lost_gets_it_back_and_no_other_host_its_name(scratch):
-    before = plan(scratch / "old", SITES)
-    (scratch / "old/nodes/worker6.toml").unlink()
-    assert plan(scratch / "old", SITES | {"south": ["s1", "s3"]})["s3", "worker"]["name"] == "worker7"
-    after = plan(scratch / "old", SITES | {"south": ["s1", "s2", "s3"]}, data_dir="/other")
+    before = plan(scratch / "old", SITES | {"south": ["s1", "s2", "s3"]})
+    (scratch / "old/nodes/worker7.toml").unlink()
+    assert plan(scratch / "old", SITES | {"south": ["s1", "s2", "s4"]})["s4", "worker"]["name"] == "worker8"
+    sites = SITES | {"east": ["e1", "e2", "e3"], "south": ["s1", "s2", "s3", "s4"]}
+    after = plan(scratch / "old", sites, data_dir="/other")
     assert places(after, before) == places(before, before)
 
 
