@@ -121,6 +121,7 @@ paths:
         - {name: without, in: query, description: "Workers to give up unless they answer, separated by commas.", schema: {type: string}}
         - {name: import, in: query, description: "Workers to take back with their jobs, separated by commas.", schema: {type: string}}
         - {name: force, in: query, description: Give up every worker that is down or unknown., schema: {type: boolean}}
+        - {name: signature, in: query, description: "Needed to give up workers that the voters wait for: the text `farsolve recover TOKEN`, signed with ca.key as by `openssl dgst -sha256 -sign`, in hex.", schema: {type: string}}
       responses:
         "200":
           description: Every record that was found is in the table.
@@ -983,7 +984,7 @@ components:
               created_at_s: {type: number, nullable: true}
               expires_at_s: {type: number, nullable: true}
               expired: {type: boolean}
-              suspended: {type: boolean, description: "By a recovery, until it is renewed or the workers are imported"}
+              suspended: {type: boolean, description: "By a recovery, until it is renewed"}
     Users:
       type: object
       properties:

@@ -1,5 +1,7 @@
 // node, cluster, may-stop, drain, remove and recover.
 
+#include <unistd.h>
+
 #include <thread>
 
 #include "cli/report.hpp"
@@ -7,6 +9,9 @@
 #include "client/jobs.hpp"
 #include "control/membership/founding.hpp"
 #include "core/config.hpp"
+#include "lab/descriptor.hpp"
+#include "lab/plan.hpp"
+#include "net/tls/key_proof.hpp"
 #include "node/process.hpp"
 
 namespace farsolve::cli {
@@ -20,6 +25,7 @@ struct Options {
   bool undo = false;
   std::vector<std::string> without, imports;
   bool force = false;
+  std::filesystem::path key;
 };
 
 std::string worker_path(const Options& options) { return "/v1/workers/" + client::escape(options.worker); }
@@ -90,10 +96,20 @@ void remove(Invocation& invocation, const Options& options) {
   print_outcome(invocation, {{"name", options.worker}, {"removed", true}}, options.worker + " is removed\n");
 }
 
+// Empty if no key is named, and the client's file is not in a folder that `init` or `local up` has written.
+std::string signature(const Options& options) {
+  const std::filesystem::path file = client::config_file(), folder = file.parent_path();
+  const std::filesystem::path key = options.key.empty() ? folder / "ca.key" : options.key;
+  if (options.key.empty() && (file != lab::client_config_file(folder) || ::access(key.c_str(), R_OK) != 0))
+    return {};
+  return net::tls::prove_key(lab::read_file(key), client::read_login(file)->token);
+}
+
 void recover(Invocation& invocation, const Options& options) {
-  const std::string path = fmt::format("/v1/recovery?force={}&without={}&import={}", options.force,
-                                       client::escape(fmt::to_string(fmt::join(options.without, ","))),
-                                       client::escape(fmt::to_string(fmt::join(options.imports, ","))));
+  const std::string path =
+      fmt::format("/v1/recovery?force={}&without={}&import={}&signature={}", options.force,
+                  client::escape(fmt::to_string(fmt::join(options.without, ","))),
+                  client::escape(fmt::to_string(fmt::join(options.imports, ","))), signature(options));
   const auto cluster = connect(invocation);
   auto reply = cluster->call({"POST", path});
   while (!reply && control::is_passing_refusal(reply.error())) reply = cluster->call({"POST", path});
@@ -138,6 +154,12 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   recovery->add_option("--without", options->without, "Give up these workers, which are gone for good");
   recovery->add_option("--import", options->imports,
                        "Take back these workers, which were given up, with their jobs");
+  recovery
+      ->add_option(
+          "--key", options->key,
+          "The cluster's ca.key, which it takes to give up workers that the voters wait for. By default "
+          "the one beside client.toml")
+      ->check(CLI::ExistingFile);
   // Gains: recovery ends without the workers that are down; the wait saved was not measured. Off, since they
   // may hold the only record of a job (journal/0152). Turn it on only if they will never return and --without
   // cannot name them.

@@ -114,7 +114,7 @@ class Diagnosis {
            "quorum",
            {},
            "Jobs are paused or refused. " + working.error().message,
-           "Bring back the nodes that are down, or the links to them. If half of the workers are lost, "
+           "Bring back the nodes that are down, or the links to them. If workers are lost for good, "
            "see `farsolve recover`."});
     }
     std::map<std::string, bool> site_answers;

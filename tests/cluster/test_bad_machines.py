@@ -147,7 +147,7 @@ def test_one_wrong_clock_among_a_bare_majority_begins_no_pin(new_cluster: NewClu
     cluster.solve(system)
     cluster.kill(*cluster.workers())
     if 2 * len(back) > workers:  # or they could found no generation
-        cluster.wipe(*cluster.voters())
+        cluster.kill(*cluster.voters())
         cluster.restart(*cluster.voters())
     for worker in back:
         start_with_clock(cluster, worker, hours if worker == back[0] else 0)

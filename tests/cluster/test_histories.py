@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import tomllib
 from pathlib import Path
 
 from common import TAKEN, Example, NewCluster
@@ -57,15 +58,22 @@ def test_voters_that_cannot_learn_their_free_space_keep_the_checkpoint(new_clust
     cluster.finish("job", system)
 
 
-def test_a_forced_recovery_revives_no_token(new_cluster: NewCluster) -> None:
+def test_a_forced_recovery_needs_the_key_and_revives_no_token(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=5)
     lost, survivors = cluster.workers()[:3], cluster.workers()[3:]
-    ann, bob = cluster.add_user("ann"), cluster.add_user("bob")
+    ann, bob = cluster.add_user("ann", admin=True), cluster.add_user("bob")
     cluster.stop(*survivors)
     cluster.ask("user", "remove", "ann")
     cluster.kill(*lost)
     cluster.wipe(*cluster.voters())
     cluster.restart(*cluster.voters(), *survivors)
+    wait_until(lambda: "--without " + " ".join(lost) in cluster.run("recover", timeout=5).stderr,
+               "the advice", timeout_s=180)
+    node_key = cluster.folder / "node.key"
+    node_key.write_text(tomllib.loads(Path(cluster.node(lost[0]).config).read_text())["tls"]["key"])
+    for words in ["--force"], ["--without", *lost], ["--force", "--key", node_key]:
+        refusal = ann.run("recover", *words, timeout=60)
+        assert refusal.code == 5 and "ca.key" in refusal.stderr
     wait_until(lambda: cluster.run("recover", force=True, timeout=20).code == 0, "the recovery",
                timeout_s=180)
     assert ann.run("whoami", timeout=60).code == 5

@@ -104,7 +104,8 @@ def test_what_would_split_a_cluster_is_refused_and_changes_nothing(scratch: Path
 
 
 @pytest.mark.parametrize("deleted", [["worker2"], ["worker2", "voter2"]])
-def test_a_host_with_a_voter_is_dropped_only_by_changing_the_voters(scratch: Path, deleted: list[str]) -> None:
+def test_a_host_with_a_voter_is_dropped_only_by_changing_the_voters(scratch: Path,
+                                                                    deleted: list[str]) -> None:
     init(scratch, ["n1", "n2"]).checked()
     for name in deleted:
         (scratch / f"plan/nodes/{name}.toml").unlink()

@@ -82,13 +82,13 @@ def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluste
 
 
 @pytest.mark.parametrize("option", ["--without", "--force"])
-def test_recovery_waits_only_for_more_than_a_minority_until_they_are_given_up(
+def test_without_the_voters_disks_recovery_waits_for_every_worker_that_is_not_given_up(
         new_cluster: NewCluster, example: Example, option: str) -> None:
     cluster = new_cluster()
     system = example("random", 300)
     before = cluster.solve(system, id="solved")
-    missing = cluster.workers()[1::2]
-    cluster.wipe(*missing[:2], *cluster.voters())
+    missing = cluster.workers()[1::4 if option == "--without" else 2]
+    cluster.wipe(*cluster.voters())
     cluster.restart(*cluster.voters())
     assert cluster.watch("solved", lambda job: True) == before
 

@@ -70,18 +70,16 @@ Error suspension_of(const Caller& caller, const std::string& id) {
   return error(
       Code::unauthenticated,
       "the token is suspended, since workers that `recover` gave up may know that it was revoked; an admin "
-      "can import those, or confirm it with `farsolve token renew {} {} --expires never`",
+      "can confirm it with `farsolve token renew {} {} --expires never`",
       caller.name, id);
 }
 
 // Without an operator's order the witnesses have served after the unheard left, and so know the tokens.
 void follow_doubt(pb::Accounts& accounts, const pb::Doubt& doubt) {
-  const bool is_new = doubt.since() > accounts.suspended_in() && !doubt.ordered_by().empty();
-  if (is_new) accounts.set_suspended_in(doubt.since());
+  if (doubt.since() <= accounts.suspended_in() || doubt.ordered_by().empty()) return;
+  accounts.set_suspended_in(doubt.since());
   for (pb::User& user : *accounts.mutable_users()) {
-    for (pb::Token& token : *user.mutable_tokens()) {
-      if (is_new || doubt.since() == 0) token.set_suspended(is_new && token.sha256() != doubt.ordered_by());
-    }
+    for (pb::Token& token : *user.mutable_tokens()) token.set_suspended(token.sha256() != doubt.ordered_by());
   }
 }
 
@@ -270,10 +268,10 @@ Names Accounts::restore(const Inheritance& inheritance) {
   }
   const Entry hint = inheritance.etcd.commit({.reads = {{KeyRange::only(kAccountsKey)}}}).value().single(0);
   merge(latest, decode<pb::Accounts>(hint));
-  // An import must undo nothing that an admin has done without it.
-  if (latest.version() > 0) imported.set_version(0);
-  merge(latest, imported);
-  if (latest.version() == 0 && inheritance.doubt.ordered_by().empty()) return {};
+  // An import only ever takes access away. The new version outranks the imported workers' own copies.
+  retire_too(latest, imported);
+  if (latest.version() == 0 && inheritance.imports.empty() && inheritance.doubt.ordered_by().empty())
+    return {};
   if (inheritance.doubt.since() > latest.suspended_in()) add_founder(latest, founding_token_);
   follow_doubt(latest, inheritance.doubt);
   // Every import looks at all the records again, even if another has brought the news of the removal.

@@ -56,13 +56,8 @@ bool has_any_reader(const pb::Job& job) {
   return !job.shared_with().empty() || !job.other_readers().empty() || !job.suspended_readers().empty();
 }
 
-void suspend_readers(pb::Job& job) {
-  resume_readers(job);
-  job.clear_other_readers();
-  if (job.shared_with().empty()) return;
-  pb::Readers& suspended = *job.add_suspended_readers();
-  suspended.set_subject(job.subject());
-  suspended.mutable_users()->Swap(job.mutable_shared_with());
+void remove_all_readers(pb::Job& job) {
+  job.clear_shared_with(), job.clear_other_readers(), job.clear_suspended_readers();
 }
 
 void resume_readers(pb::Job& job) {

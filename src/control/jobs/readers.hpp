@@ -12,19 +12,20 @@
 //   1. `shared_with` are the readers of the job's subject, and only turn_to() changes the subject.
 //   2. The readers of the last few other subjects wait in the job, in case those numbers come again.
 //   3. A record of shares gives a job only the readers of that job's subject.
-//   4. Suspended readers may read nothing. See control/membership/doubt.hpp.
+//   4. Suspended readers may read nothing. Only data of formats 3 and 4 has any.
 namespace farsolve::control {
 
 using Users = google::protobuf::RepeatedPtrField<std::string>;
 
 void turn_to(pb::Job& job, const std::string& subject);
 void add_reader(pb::Job& job, const std::string& user);
-// These three go by every subject.
+// These four go by every subject.
 void remove_reader(pb::Job& job, const std::string& user);
+void remove_all_readers(pb::Job& job);
 bool has_reader(const pb::Job& job, const std::string& user);
 bool has_any_reader(const pb::Job& job);
 
-void suspend_readers(pb::Job& job);
+// For the records of a stored cluster whose doubt an import had ended.
 void resume_readers(pb::Job& job);
 
 pb::Job record_of_shares(const pb::Job& job);

@@ -10,82 +10,22 @@ namespace {
 // For each worker, the foundings that have done without one of its disks, in order.
 using UnreadDisks = std::map<std::string, std::vector<Ballot>>;
 
-// A name may have had several disks, and an import reads only one. Takes those off the list, and returns the
-// workers of the ones that the doubt is about.
-Names strike_imported_disks(UnreadDisks& unread, const Survey& survey, const Names& imports) {
-  const pb::Root& root = survey.latest.root();
-  Names heard;
-  for (const std::string& name : imports) {
-    const pb::Standing& disk = survey.answers.at(name).standing();
-    const Ballot last = disk.joined() != 0 ? disk.joined() : last_of(disk.root().line());
-    std::vector<Ballot>& foundings = unread[name];
-    const auto own = std::ranges::upper_bound(foundings, descends_from(root.line(), last) ? last : 0);
-    if (!has_past(disk) || own == foundings.end()) continue;
-    if (foundings.end() - own <= std::ranges::count(root.doubt().unheard(), name)) heard.insert(name);
-    foundings.erase(own);
+// A name may have had several disks, and an import reads only one. The survivors' roster may be from before
+// the cluster grew, and that disk knows who else the same founding has done without.
+void note_import(UnreadDisks& unread, const Survey& survey, const FoundingPlan& plan,
+                 const std::string& name) {
+  const pb::Standing& disk = survey.answers.at(name).standing();
+  const Ballot last = disk.joined() != 0 ? disk.joined() : last_of(disk.root().line());
+  std::vector<Ballot>& foundings = unread[name];
+  const auto own =
+      std::ranges::upper_bound(foundings, descends_from(survey.latest.root().line(), last) ? last : 0);
+  if (!has_past(disk) || own == foundings.end()) return;
+  const Ballot founding = *own;
+  foundings.erase(own);
+  for (const std::string& other : Electorate(roster_in(disk.roster())).all_but({})) {
+    const bool is_out = !plan.roster.contains(other) || plan.roster.at(other).given_up();
+    if (is_out && unread[other].empty()) unread[other].push_back(founding);
   }
-  return heard;
-}
-
-// Half may be absent from a founding if they are one site. But a doubt only counts, and another half can
-// confirm.
-Index minority_of(const Electorate& members) { return (std::ssize(members.all_but({})) - 1) / 2; }
-
-// Of a roster in which workers have left, or may have: a worker that is removed knows only of its drain.
-std::optional<Index> most_absent_after_shrinking(Roster roster, const Names& heard, const Names& unheard) {
-  bool has_shrunk = false;
-  for (auto& [name, record] : roster) {
-    if (record.draining() && heard.contains(name)) record.set_removed(true);
-    has_shrunk |= record.removed();
-  }
-  if (!has_shrunk) return std::nullopt;
-  const Electorate shrunk(roster);
-  const Index missing = std::ssize(shrunk.all_but({})) - std::ssize(shrunk.all_but(unheard));
-  if (missing > minority_of(shrunk)) return minority_of(shrunk);
-  // Enough of its members are in. Those that have left still count as unheard, so they count as members too.
-  for (auto& [name, record] : roster) {
-    if (unheard.contains(name)) record.set_removed(false);
-  }
-  return minority_of(Electorate(roster));
-}
-
-// The survivors' roster may be from before the cluster grew or shrank. The imported disks know who came
-// since, and how few could then confirm a revocation.
-pb::Doubt with_later_members(UnreadDisks& unread, const Survey& survey, const FoundingPlan& plan,
-                             const Names& imported) {
-  pb::Doubt doubt = survey.latest.root().doubt();
-  for (const std::string& witness : imported) {
-    const Roster roster = roster_in(survey.answers.at(witness).standing().roster());
-    for (const std::string& name : Electorate(roster).all_but({})) {
-      const bool is_out = !plan.roster.contains(name) || plan.roster.at(name).given_up();
-      if (is_out && unread[name].empty()) doubt.add_unheard(name), unread[name].push_back(doubt.since());
-    }
-  }
-  std::multiset<std::string> disks(doubt.unheard().begin(), doubt.unheard().end());
-  for (const std::string& name : imported) disks.extract(name);
-  for (const std::string& witness : imported) {
-    const Roster roster = roster_in(survey.answers.at(witness).standing().roster());
-    if (const auto harmless =
-            most_absent_after_shrinking(roster, plan.witnesses, {disks.begin(), disks.end()}))
-      doubt.set_harmless(std::min(doubt.harmless(), *harmless));
-  }
-  return doubt;
-}
-
-std::optional<pb::Doubt> next_doubt(pb::Doubt doubt, Ballot generation, const FoundingPlan& plan,
-                                    const Orders& orders, const Names& imported) {
-  std::multiset<std::string> unheard(doubt.unheard().begin(), doubt.unheard().end());  // once for each disk
-  for (const std::string& name : imported) unheard.extract(name);
-  if (!imported.empty() && std::ssize(Names(unheard.begin(), unheard.end())) <= doubt.harmless())
-    doubt.Clear(), unheard.clear();
-  if (plan.unheard) {
-    doubt.set_harmless(doubt.since() == 0 ? plan.most_lost : std::min(doubt.harmless(), plan.most_lost));
-    doubt.set_since(generation);
-    doubt.set_ordered_by(orders.token);
-    unheard.insert(plan.unheard->begin(), plan.unheard->end());
-  }
-  doubt.mutable_unheard()->Assign(unheard.begin(), unheard.end());
-  return doubt.since() == 0 ? std::nullopt : std::optional(doubt);
 }
 
 std::uint64_t item_of_absence(const std::string& worker, Ballot founded_on) {
@@ -135,11 +75,14 @@ void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, c
   const pb::Root& earlier = survey.latest.root();
   UnreadDisks unread;
   for (const pb::UnreadDisk& disk : earlier.unread_disks()) unread[disk.worker()].push_back(disk.before());
-  const Names imported = strike_imported_disks(unread, survey, orders.imports);
-  if (const auto doubt =
-          next_doubt(with_later_members(unread, survey, plan, imported), generation, plan, orders, imported))
-    *root.mutable_doubt() = *doubt;
+  for (const std::string& name : orders.imports) note_import(unread, survey, plan, name);
 
+  if (plan.is_in_doubt || earlier.has_doubt()) {
+    pb::Doubt& doubt = *root.mutable_doubt();
+    doubt.set_since(plan.is_in_doubt ? generation : earlier.doubt().since());
+    doubt.set_ordered_by(plan.is_in_doubt ? orders.token : earlier.doubt().ordered_by());
+    doubt.set_harmless(-1);
+  }
   note_absences(root, earlier, plan);
   for (const std::string& name : plan.unread) unread[name].push_back(generation);
   for (const auto& [name, foundings] : unread) {
@@ -148,13 +91,6 @@ void note_the_unheard(pb::Root& root, Ballot generation, const Survey& survey, c
       disk.set_worker(name), disk.set_before(before);
     }
   }
-}
-
-bool was_left_out_by_mistake(const pb::Root& root, const std::string& worker, const pb::Standing& disk) {
-  const bool was_ordered =
-      !root.doubt().ordered_by().empty() && std::ranges::count(root.doubt().unheard(), worker) > 0;
-  return !was_ordered && disk.has_root() && descends_from(root.line(), disk.joined()) &&
-         was_founded_by_the_removed(root, worker, disk);
 }
 
 bool has_missed_a_founding(const pb::Root& root, const std::string& worker, const pb::Standing& disk) {

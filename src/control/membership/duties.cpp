@@ -16,24 +16,6 @@ constexpr Index kFailuresThatEndDuty = 2;
 constexpr Seconds kCountAgainAfter{3};
 constexpr Seconds kFoundAgainAfter{0.1}, kFoundAgainWithin{1}, kLeftToCoordinator{8};
 constexpr Seconds kCompareClocksEvery{3};
-constexpr Seconds kTimeForOthersToReturn{3};
-
-// At uneven times, since one attempt takes in all that have returned.
-[[noreturn]] void import_when_left_out(Generations& history, Founder& founder,
-                                       const Founder::Restore& restore, const WorkerRegistry& registry,
-                                       Signal& changed) {
-  for (;;) {
-    changed.wait([&] { return history.is_left_out(); });
-    sleep_for(kTimeForOthersToReturn +
-              Seconds(this_runtime().random_fraction() * double(registry.workers().size())));
-    const Status imported = capture([&] {
-      const Orders orders{.imports = history.is_left_out() ? history.returned_members() : Names()};
-      if (!orders.empty()) founder.attempt(orders, restore).value();
-    });
-    if (!imported)
-      spdlog::warn("The members that were left out are not back yet: {}", imported.error().message);
-  }
-}
 
 }  // namespace
 
@@ -50,8 +32,6 @@ void Membership::State::stand_for_coordinator(const std::function<void()>& duty)
 
 void Membership::State::keep_founding(const Founder::Restore& restore) {
   history.take_part_in_foundings();
-  Scope beside;
-  beside.spawn([&] { import_when_left_out(history, founder, restore, registry, changed); });
   const auto is_due = [&] { return joined && failures_ == 0 && history.awaits_founding(); };
   for (;;) {
     changed.wait(is_due);

@@ -15,8 +15,8 @@ namespace {
 
 constexpr Seconds kTimeToAnswer{1}, kTimeToSave{10};
 // Enough workers know all that a covered fault leaves. The others may only be slow to start, and would make
-// up for more than that, as current hints do.
-constexpr Seconds kPatienceWithHints{2}, kPatienceWithoutHints{30};
+// up for more than that.
+constexpr Seconds kPatienceWithAbsent{2};
 constexpr Seconds kPulse{1}, kPatienceWithRival{4}, kFirstRest{0.25}, kLongestRest{16};
 constexpr int kItemsPerKey = 64 * 1024;
 constexpr Index kStandingsAtOnce = 16;
@@ -279,15 +279,15 @@ bool Founder::judge_hints(const Survey& survey) {
 
 void Founder::wait_for_the_absent(const Survey& survey, const FoundingPlan& plan) {
   if (enough_since_.first != survey.cluster) enough_since_ = {survey.cluster, now()};
-  const Seconds patience = survey.hints_are_current ? kPatienceWithHints : kPatienceWithoutHints;
   // One site can store nothing, so it loses nothing by waiting for workers that know the cluster's past.
   const auto is_elsewhere = [&](const auto& elector) {
     return elector.second.site() != plan.electors.begin()->second.site();
   };
   const bool is_whole =
       plan.cluster_is_new ? std::ranges::any_of(plan.electors, is_elsewhere) : plan.absent.empty();
-  if (is_whole || now() >= enough_since_.second + patience) return;
-  throw Failure(error(Code::unavailable, "recovery waits {:.0f} s for more workers", patience.count()));
+  if (is_whole || now() >= enough_since_.second + kPatienceWithAbsent) return;
+  throw Failure(
+      error(Code::unavailable, "recovery waits {:.0f} s for more workers", kPatienceWithAbsent.count()));
 }
 
 Founder::Claim Founder::claim(const Outcome& seen, const Survey& survey) {
@@ -299,6 +299,7 @@ Founder::Claim Founder::claim(const Outcome& seen, const Survey& survey) {
   claim.generation.set_ballot(ballot);
   claim.generation.set_founder(self_);
   if (survey.hints_are_current) *claim.generation.mutable_line() = survey.generation.line();
+  claim.generation.set_vouches(voters_vouch_for_roster(survey));
 
   Transaction transaction{.conditions = {{kGenerationKey, seen.single(0).modified}},
                           .puts = {{kGenerationKey, encode(claim.generation)}, {claim.fence.key(), ""}},

@@ -11,12 +11,20 @@
 namespace farsolve::control {
 namespace {
 
-Error must_wait(const std::string& reason) {
+Error must_wait(const std::string& reason, const Names& missing = {}) {
   probe("control.too_few_witnesses");
   return error(Code::unavailable,
-               "recovery could miss jobs: {}. Wait, or give up workers that are gone for good with `farsolve "
-               "recover --without NAME`, or all that are down with --force",
-               reason);
+               "recovery could miss jobs: {}. Start them with their disks. If those are gone for good, run "
+               "`farsolve recover {}` with the client.toml and ca.key of `init`'s folder. That ends every "
+               "share, and suspends all other tokens",
+               reason, missing.empty() ? "--force" : fmt::format("--without {}", fmt::join(missing, " ")));
+}
+
+Error must_have_key() {
+  return error(
+      Code::denied,
+      "the missing workers may know that this token is revoked, so giving them up takes the cluster's "
+      "key. Run this with the client.toml in `init`'s folder, or name its ca.key with --key");
 }
 
 bool is_of_earlier_format(const pb::Standing& standing) { return has_past(standing) && !standing.has_root(); }
@@ -75,17 +83,6 @@ Roster with_recent_members(Roster roster) {
   return roster;
 }
 
-// A worker is removed while it is down, so its disk tells only of its drain. Without the voters' word, the
-// unheard may have gone on by themselves wherever they are enough without those.
-bool may_have_gone_on_without(const Names& heard, Roster roster, const Survey& survey) {
-  bool any = false;
-  for (auto& [name, record] : roster) {
-    if (record.draining() && heard.contains(name)) record.set_removed(true), any = true;
-  }
-  const Electorate staying(roster);
-  return any && !survey.hints_are_current && staying.check_can_confirm(staying.all_but(heard));
-}
-
 // The root may lack their records. So they come back only by an import, which reads those.
 void give_up_recent_members(Roster& roster) {
   for (auto& [name, record] : roster) {
@@ -133,21 +130,45 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
   }
 }
 
-// None, unless they and the absent are enough to have confirmed something. Their disks may only be unmounted.
+// Their disks may only be unmounted. None if the voters vouch for the roster, and they and the absent are too
+// few to have confirmed something.
 Names too_many_empty_disks(const Survey& survey, const FoundingPlan& plan, const Roster& earlier) {
+  const Electorate electorate(earlier);
+  const Names members = electorate.all_but({});
+  const bool is_vouched = voters_vouch_for_roster(survey);
   Names names;
   bool has_served = false;
   for (const std::string& name : plan.witnesses) {
     const pb::Standing& standing = survey.answers.at(name).standing();
-    if (is_blank(standing) && !standing.founder()) names.insert(name);
+    const bool is_empty = is_vouched ? is_blank(standing) : !has_past(standing);
+    if (is_empty && !standing.founder() && members.contains(name)) names.insert(name);
     has_served |= standing.joined() != 0 || is_of_earlier_format(standing);
   }
-  const Electorate electorate(earlier);
-  const Names members = electorate.all_but({});
-  std::erase_if(names, [&](const std::string& name) { return !members.contains(name); });
   Names unheard = electorate.all_but(plan.witnesses);
   unheard.insert(names.begin(), names.end());
-  return has_served && electorate.check_can_confirm(unheard) ? names : Names();
+  return has_served && (!is_vouched || electorate.check_can_confirm(unheard)) ? names : Names();
+}
+
+// Until every worker has answered with its disk, or is given up.
+Status check_none_awaited(const Survey& survey, const FoundingPlan& plan, const Names& empty,
+                          const Orders& orders) {
+  Names missing, silent, foreign;
+  for (const std::string& name : plan.awaits_absent() ? plan.absent : Names())
+    (plan.roster.at(name).given_up() ? foreign : silent).insert(name);
+  std::vector<std::string> reasons;
+  const auto name_them = [&](const char* reason, const Names& names) {
+    if (!names.empty()) reasons.push_back(fmt::format(fmt::runtime(reason), fmt::join(names, ", ")));
+    missing.insert(names.begin(), names.end());
+  };
+  name_them("no word from {}", silent);
+  name_them("{} have disks of another history", foreign);
+  name_them("{} have empty disks", empty);
+  if (missing.empty()) return {};
+  missing.insert(orders.without.begin(), orders.without.end());
+  const char* cause = voters_vouch_for_roster(survey)
+                          ? ""
+                          : "the voters do not know who the members are, so all are needed: ";
+  return must_wait(fmt::format("{}{}", cause, fmt::join(reasons, ", and ")), missing);
 }
 
 // Before the first job, the planned workers count as soon as they are listed. So a roster from that time may
@@ -169,13 +190,13 @@ void find_the_unheard(const Survey& survey, const Roster& earlier, bool may_have
   Names heard = plan.witnesses;
   std::erase_if(heard, [&](const auto& name) { return is_blank(survey.answers.at(name).standing()); });
   const Electorate recent(with_recent_members(earlier));
-  const bool are_enough = recent.can_found(heard) && Electorate(earlier).can_found(heard) &&
-                          !may_have_gone_on_without(heard, earlier, survey);
+  const Electorate members(earlier);
+  const bool are_enough =
+      recent.can_found(heard) && members.can_found(heard) &&
+      (voters_vouch_for_roster(survey) || (members.all_but(plan.witnesses).empty() && plan.emptied.empty()));
   const bool are_all_there = recent.all_but(plan.witnesses).empty() && plan.emptied.empty();
-  if (!may_have_forgotten && (are_enough || are_all_there)) return;
-  plan.unheard = plan.unread = recent.all_but(heard);
-  // No import can show that all are back whom nobody remembers.
-  plan.most_lost = may_have_forgotten ? -1 : (std::ssize(recent.all_but({})) - 1) / 2;  // half can confirm
+  plan.is_in_doubt = may_have_forgotten || !(are_enough || are_all_there);
+  if (plan.is_in_doubt) plan.unread = recent.all_but(heard);
 }
 
 Roster roster_behind(const pb::Standing& standing, const Survey& survey) {
@@ -205,6 +226,14 @@ bool was_left_for(const pb::Standing& one, const pb::Standing& other, const Surv
 }
 
 }  // namespace
+
+// After a power cut their keys may lack the last moments, and so a whole founding.
+bool voters_vouch_for_roster(const Survey& survey) {
+  const pb::Generation& generation = survey.generation;
+  if (generation.vouches() || is_founded_on(survey.cluster, generation)) return true;
+  if (generation.line().empty()) return survey.hints_are_current && survey.lists_jobs;  // data format 1 or 2
+  return survey.hints_are_current || descends_from(survey.latest.root().line(), last_of(generation.line()));
+}
 
 bool is_later(const pb::Standing& one, const pb::Standing& other) {
   const auto rank = [](const pb::Standing& standing) {
@@ -255,8 +284,11 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
 
   // Most workers have their disks, so of a majority one would have a past if the cluster had.
   if (plan.cluster_is_new) {
-    if (!orders.force && (founding_workers == 0 || std::ssize(plan.witnesses) < founding_workers))
-      return must_wait("no worker that answers has a past, and fewer than founding_workers do");
+    if (founding_workers == 0 || std::ssize(plan.witnesses) < founding_workers) {
+      if (!orders.force)
+        return must_wait("no worker that answers has a past, and fewer than founding_workers do");
+      if (orders.lacks_key) return must_have_key();
+    }
     for (const std::string& name : plan.witnesses) plan.electors[name] = plan.roster.at(name);
     plan.intact = plan.witnesses;
     return plan;
@@ -267,21 +299,20 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
   const bool may_miss_records = !Electorate(with_recent_members(earlier)).can_found(plan.intact);
   if (may_miss_records) give_up_recent_members(plan.roster);
   plan.needs_all_intact = may_miss_records || !Electorate(earlier).can_found(plan.intact) ||
-                          voters_know_another_history(survey) ||
-                          may_have_gone_on_without(plan.intact, earlier, survey);
+                          voters_know_another_history(survey) || !voters_vouch_for_roster(survey);
   plan.electors = plan.needs_all_intact ? plan.roster : earlier;
-  if (plan.needs_all_intact && !plan.absent.empty())
-    return must_wait(fmt::format("no word from {}", fmt::join(plan.absent, ", ")));
   plan.emptied = too_many_empty_disks(survey, plan, earlier);
-  const Status whole = check_none_forgotten(survey, plan, earlier, founding_workers);
-  find_the_unheard(survey, earlier, !whole, plan);
   // An import only adds to a generation that is already serving, and `force` means nothing there.
-  if (orders.force || (!orders.imports.empty() && is_founded_on(survey.cluster, survey.generation)))
-    return plan;
-  if (!whole) return whole.error();
-  if (!std::ranges::includes(orders.without, plan.emptied))
-    return must_wait(
-        fmt::format("{} have empty disks, so start them with their own", fmt::join(plan.emptied, ", ")));
+  const bool waives_all =
+      orders.force || (!orders.imports.empty() && is_founded_on(survey.cluster, survey.generation));
+  Names empty = waives_all ? Names() : plan.emptied;
+  std::erase_if(empty, [&](const std::string& name) { return orders.without.contains(name); });
+  const Status whole = check_none_forgotten(survey, plan, earlier, founding_workers);
+  // Naming the empty disks would not be enough then.
+  if (!whole && !waives_all && !plan.awaits_absent()) return whole.error();
+  if (const Status heard = check_none_awaited(survey, plan, empty, orders); !heard) return heard.error();
+  find_the_unheard(survey, earlier, !whole, plan);
+  if (plan.is_in_doubt && orders.lacks_key && !orders.empty()) return must_have_key();
   return plan;
 }
 

@@ -3,7 +3,12 @@
 #include "control/membership/electorate.hpp"
 #include "control/membership/standing.hpp"
 
-// Whether a generation can be founded, on what, and with whom. No I/O.
+// Whether a generation can be founded, on what, and with whom. No I/O. The invariants:
+//
+// 1. The witnesses must prove that they are the latest. A worker is removed while it is down, so its own disk
+//    cannot. A majority is proof only beside the voters' keys. Without those it takes every member's disk.
+// 2. Only an operator does without that proof. No token is then known to be valid, so the order needs the key
+//    of the cluster's authority.
 namespace farsolve::control {
 
 // What the operator allows with `farsolve recover`.
@@ -12,6 +17,7 @@ struct Orders {
   bool force = false;      // so are all that do not answer, and all that nobody remembers
   Names imports = {};      // were given up, and are taken in with their records
   std::string token = {};  // the digest of the one that gives the orders
+  bool lacks_key = false;  // the cluster has an authority, and its key has not signed for that token
 
   bool empty() const { return without.empty() && !force && imports.empty(); }
 };
@@ -31,6 +37,9 @@ struct Survey {
   std::map<Ballot, Roster> rosters;  // by root, if disks of several histories answer
 };
 
+// Whether the voters have keys of the latest answer's history. See invariant 1.
+bool voters_vouch_for_roster(const Survey& survey);
+
 // By its root, and then by its roster.
 bool is_later(const pb::Standing& one, const pb::Standing& other);
 
@@ -40,22 +49,21 @@ std::string best_informed(const Survey& survey, const Names& except);
 
 struct FoundingPlan {
   bool can_promise(const Names& some) const;
+  bool awaits_absent() const { return needs_all_intact && !absent.empty(); }
 
   bool cluster_is_new = false;
-  Names witnesses;  // are asked for their promises and their records
-  Names intact;     // those of them that can have forgotten nothing, for all that is known
-  Names absent;     // or there with a stranger's disk, and not given up by an operator
-  Names emptied;    // witnesses with empty disks, if their former ones may know what no other does
-  // If the operator does without workers that may know what no witness does: those of them that are known.
-  std::optional<Names> unheard;
-  Index most_lost = 0;  // of the earlier roster, by one covered fault
-  Names unread;         // whose disks may have records that no witness has
-  Roster electors;      // whose promises and acceptances count
+  Names witnesses;           // are asked for their promises and their records
+  Names intact;              // those of them that can have forgotten nothing, for all that is known
+  Names absent;              // or there with a stranger's disk, and not given up by an operator
+  Names emptied;             // witnesses with empty disks, if their former ones may know what no other does
+  bool is_in_doubt = false;  // the disks that it does without may know what no witness does
+  Names unread;              // whose disks those are, as far as they are known
+  Roster electors;           // whose promises and acceptances count
   bool needs_all_intact = false;
   Roster roster;  // of the new generation
 };
 
-// Fails with unavailable, and says who is missing.
+// Fails with unavailable, and says who is missing, or with denied if the orders lack the key.
 Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, Index founding_workers);
 
 }  // namespace farsolve::control

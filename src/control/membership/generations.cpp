@@ -33,14 +33,6 @@ std::vector<Read> roster_reads() {
   return {{KeyRange::only(kCountedKey)}, {KeyRange::only(kRegistryKey)}, {kWorkers.all()}};
 }
 
-// Whether workers that this disk knows as removed are members. A root names those that stay removed too, so
-// it does not tell their founding from one in which an operator has given this worker up.
-bool has_removed_workers(const Roster& present, const Roster& known) {
-  return std::ranges::any_of(Electorate(present).all_but({}), [&](const std::string& name) {
-    return known.contains(name) && known.at(name).removed();
-  });
-}
-
 // A standing that has outgrown its room on a full disk would keep the worker from confirming anything.
 void save_ended_share(StandingFile& file, const pb::EndedShare& news) {
   auto& listed = *file.get().mutable_ended_shares();
@@ -72,7 +64,7 @@ pb::Generation generation_in(const Entry& entry) {
 Error founding_pending() {
   return error(
       Code::unavailable,
-      "The voters have started anew, and do not know all the jobs yet. Work resumes by itself once most "
+      "The voters have started anew, and do not know all the jobs yet. Work resumes by itself once enough "
       "workers are back with their disks. `farsolve recover` names those that are missing.");
 }
 
@@ -147,9 +139,6 @@ void Generations::join(const Entry& entry, ClusterId cluster) {
       probe("control.disk_refused");
       list_as_given_up(etcd, self_);
       refused_by_ = fence.ballot;
-      is_left_out_ = was_left_out_by_mistake(root, self_.name, own) &&
-                     (std::ranges::binary_search(root.items(), item_of_worker(self_.name)) ||
-                      has_removed_workers(roster, roster_in(own.roster())));
       return;
     }
     if (own.promise() <= fence.ballot) take_root(root, saved_roster(roster, revision));
@@ -205,25 +194,6 @@ Status Generations::check_may_join() {
       "the cluster has gone on without its disk. Run `farsolve recover --import {}` to take in the jobs "
       "that it holds, or start it with an empty data folder",
       self_.name);
-}
-
-Names Generations::returned_members() {
-  const Roster roster = roster_in(file_.get().roster());
-  const Electorate electorate(roster);
-  const Names members = electorate.all_but({});
-  const WorkerRows listed = rows_in(etcd_.peek({{kWorkers.all()}})->reads[0]);
-  Names returned, present = live_among(listed);
-  Scope calls;
-  for (const std::string& name : members) {
-    if (!listed.contains(name) || !listed.at(name).record.given_up()) continue;
-    calls.spawn([&] {
-      const auto reply = rpc_.call<pb::StandingShown>(listed.at(name).record.address(), pb::ShowStanding(),
-                                                      kTimeoutWithWorker);
-      if (reply && reply->message.name() == name) returned.insert(name), present.insert(name);
-    });
-  }
-  calls.join();
-  return electorate.can_found(present) ? returned : Names();
 }
 
 void Generations::take_root(const pb::Root& root, const pb::Roster& roster) {

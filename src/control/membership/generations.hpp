@@ -60,9 +60,6 @@ class Generations {
   std::vector<Member> with_remembered(std::vector<Member> workers);
   // Fails if this disk was given up. The registry must be up to date.
   Status check_may_join();
-  // If is_left_out(): the members that have returned and are kept out too, once they and the live ones have
-  // every record. An earlier import would collect the pieces of jobs that it cannot read.
-  Names returned_members();
   // Has the live workers join now, rather than at their next look.
   void announce(Ballot generation);
   // Until then this worker is silent in a founding, since its store may not answer.
@@ -79,8 +76,6 @@ class Generations {
   Revision raw(Revision believed) const { return current() == 0 ? -1 : fence_.raw(believed); }
   // Whether the latest look found an etcd cluster without a generation.
   bool awaits_founding() const { return cluster_ != 0 && !is_founded_; }
-  // Workers that had been removed have founded the present generation without this member.
-  bool is_left_out() const { return refused_by_ != 0 && is_left_out_; }
   bool disk_has_past() const { return disk_has_past_; }
   Index active_format() const { return active_format_; }  // or 0
 
@@ -117,7 +112,6 @@ class Generations {
   ClusterId told_of_roster_ = 0;
   bool disk_has_past_ = false;
   Ballot refused_by_ = 0;
-  bool is_left_out_ = false;
   Outcome anchored_roster_;               // of the latest anchor, which the next one tries first
   std::pair<Ballot, Index> anchored_at_;  // its generation, and the registry's version
   Semaphore following_{1};

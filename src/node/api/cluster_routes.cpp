@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "core/site_sizes.hpp"
+#include "net/tls/key_proof.hpp"
 #include "node/api/api.hpp"
 #include "node/api/documents/doctor.hpp"
 #include "node/api/documents/estimate.hpp"
@@ -204,8 +205,12 @@ HttpReply Api::recover(const HttpRequest& request) {
   const bool forced = parameter(request, "force") == "true";
   request.remark(fmt::format("force={} without={} import={}", forced, parameter(request, "without"),
                              parameter(request, "import")));
+  // Without an authority, anyone can pass for a node anyway.
+  const std::string& authority = worker_.config().tls.ca;
+  const bool lacks_key =
+      !authority.empty() && !net::tls::proves_key(parameter(request, "signature"), authority, request.token);
   const control::Orders orders{names_in(request, "without"), forced, names_in(request, "import"),
-                               sha256(request.token)};
+                               sha256(request.token), lacks_key};
   // While the voters wait, nothing else gets the cluster going again.
   if (!quorum.recovering && !orders.without.empty()) {
     std::vector<Member> workers = worker_.members().member_snapshot()->workers;

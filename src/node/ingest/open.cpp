@@ -375,7 +375,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
 
 void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& label, const Sender& sender) {
   const bool is_only_admitted = job.uploads().empty() && job.subject().starts_with(kOnlyAdmitted);
-  const auto is_shared = [&] { return !control::readers_on_record(job, job).empty(); };  // even if suspended
+  const auto is_shared = [&] { return !job.shared_with().empty(); };
   if (sender.admit_only) {
     if (!job.uploads().empty()) return;
     job.set_label(label), job.set_group(sender.group);
@@ -386,7 +386,6 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& la
   }
   const bool takes_readers = is_only_admitted && sender.was_admitted;
   const control::Users waiting = takes_readers ? job.shared_with() : control::Users();
-  const std::string admission = job.subject();
   open_upload(job, sender.run, parts, sender.rereadable, [&](pb::Upload& upload) {
     set_origin(upload, {sender.origin, job.matrix_of(), sender.model});
     // Only in an issued run is an earlier sender known to be of the same attempt.
@@ -404,9 +403,6 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& la
                   [](pb::Upload& upload) { upload.set_opening(this_runtime().random() | 1); });
   }
   for (const std::string& user : waiting) control::add_reader(job, user);
-  for (pb::Readers& suspended : *job.mutable_suspended_readers()) {
-    if (takes_readers && suspended.subject() == admission) suspended.set_subject(job.subject());
-  }
 }
 
 pb::Job Uploads::lender(const std::string& owner, const Shape& shape, bool was_confirmed) {

@@ -197,11 +197,7 @@ void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& 
     };
     return is_of_shares(record) && is_same_job(record.job, job) && std::ranges::none_of(known, covers_it);
   });
-  const auto deletes_it = [&](const StoredRecord& record) {
-    return record.job.state() == pb::DELETED && continues(record.job, job);
-  };
-  const bool was_deleted = std::ranges::any_of(unheard, deletes_it);
-  if (theirs.empty() && !was_deleted) return;
+  if (theirs.empty()) return;
 
   const auto names = [&](const StoredRecord* shares, const std::string& reader) {
     return shares && std::ranges::count(control::readers_on_record(shares->job, job), reader) > 0;
@@ -209,35 +205,22 @@ void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& 
   const StoredRecord* ours = latest_before(kEver, counted, job);
   const StoredRecord* their_last = latest_before(kEver, theirs, job);
   const StoredRecord* basis = ours ? ours : their_last;
-  pb::Job merged = basis ? control::turned_to(basis->job, job) : control::record_of_shares(job);
-  if (basis && basis->stamp.generation() < inheritance_.doubt.since()) control::suspend_readers(merged);
-  // Even if this import ends the doubt, the table still says which shares were given in spite of it.
-  const auto was_given_again = [&](const std::string& reader) {
-    const auto names_it = [&](const pb::Readers& some) {
-      return std::ranges::count(some.users(), reader) > 0;
-    };
-    return std::ranges::count(job.shared_with(), reader) > 0 &&
-           std::ranges::any_of(job.suspended_readers(), names_it);
-  };
-  for (const std::string& reader : control::readers_on_record(merged, job)) {
-    if (was_deleted && std::ranges::count(job.shared_with(), reader) == 0)
-      control::remove_reader(merged, reader);
-  }
+  pb::Job merged = control::turned_to(basis->job, job);
+  const control::Ballot doubt = inheritance_.doubt.since();
+  if (basis->stamp.generation() < doubt) control::remove_all_readers(merged);
   if (const auto own = table_.find(job.id());
       own != table_.end() && is_same_job(own->second, job) &&
       (!ours || own->second.pin().changed_at_s() > merged.pin().changed_at_s())) {
     own->second.has_pin() ? void(*merged.mutable_pin() = own->second.pin()) : merged.clear_pin();
   }
-  if (their_last) {
-    pb::Pin pin = their_last->job.pin();
-    // The Restorer does the same for the jobs whose endings are new to the cluster.
-    const auto own = table_.find(job.id());
-    const StoredRecord* common = latest_before(their_last->stamp.revision(), known, job);
-    if (own != table_.end() && control::has_ended(own->second.state()) &&
-        pin.changed_at_s() > (common ? common->job.pin().changed_at_s() : 0))
-      pin.set_until_s(end_without_absence_s(job, pin, inheritance_.served_at_s));
-    merge_pin(merged, job, pin);
-  }
+  pb::Pin pin = their_last->job.pin();
+  // The Restorer does the same for the jobs whose endings are new to the cluster.
+  const auto listed = table_.find(job.id());
+  const StoredRecord* parted_at = latest_before(their_last->stamp.revision(), known, job);
+  if (listed != table_.end() && control::has_ended(listed->second.state()) &&
+      pin.changed_at_s() > (parted_at ? parted_at->job.pin().changed_at_s() : 0))
+    pin.set_until_s(end_without_absence_s(job, pin, inheritance_.served_at_s));
+  merge_pin(merged, job, pin);
   for (const StoredRecord& record : theirs) {
     const StoredRecord* common = latest_before(record.stamp.revision(), known, job);
     for (const std::string& reader : control::readers_on_record(merged, job)) {
@@ -247,7 +230,8 @@ void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& 
                                            : control::has_reader(common->job, reader) &&
                                                  !control::has_reader(record.job, reader) &&
                                                  std::ranges::count(job.shared_with(), reader) == 0);
-      if (ours ? has_ended && !was_given_again(reader) : !control::has_reader(job, reader))
+      const bool was_given_again = common && common->stamp.generation() < doubt;
+      if (ours ? has_ended && !was_given_again : !control::has_reader(job, reader))
         control::remove_reader(merged, reader);
     }
     keep_as_superseded(store_, record, inheritance_.generation).value();

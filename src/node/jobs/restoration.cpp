@@ -71,7 +71,7 @@ class Restorer {
       listed_[job.id()].Swap(&job);
     }
     check_table(table_, listed_);
-    if (is_in_doubt(control::last_of(inheritance_.line))) suspend_listed_shares();
+    if (is_in_doubt(control::last_of(inheritance_.line))) end_listed_shares();
     side_by_side([&] { read_all_records(); }, [&] { restore_lasting_keys(store_, inheritance_); });
     if (!inheritance_.imports.empty()) import_.doubt_lost_matrices();
     for (StoredRecord& record : import_.set_rivals_aside()) enter(record, nullptr);
@@ -93,12 +93,6 @@ class Restorer {
     }
     table_.restore_all(std::move(jobs_)).value();
     amend({set_readers_.begin(), set_readers_.end()});
-    // Last, when the table has lost the shares that the imported workers have ended.
-    for (const auto& [id, job] : listed_) {
-      if (inheritance_.doubt.since() == 0 && !job.suspended_readers().empty())
-        amendments_.emplace_back(id,
-                                 [](pb::Job& stored) { return control::resume_readers(stored), Status(); });
-    }
     amend(amendments_);
     make_up_for_absence(imported);
     for (const auto& [id, item] : items_) outcome_.items.push_back(item);
@@ -143,15 +137,14 @@ class Restorer {
   // Of the shares that this generation had.
   bool is_in_doubt(control::Ballot generation) const { return generation < inheritance_.doubt.since(); }
 
-  void suspend_listed_shares() {
-    Amendments suspensions;
+  void end_listed_shares() {
+    Amendments endings;
     for (auto& [id, job] : listed_) {
       if (!control::has_any_reader(job)) continue;
-      control::suspend_readers(job);
-      suspensions.emplace_back(id,
-                               [](pb::Job& stored) { return control::suspend_readers(stored), Status(); });
+      control::remove_all_readers(job);
+      endings.emplace_back(id, [](pb::Job& stored) { return control::remove_all_readers(stored), Status(); });
     }
-    amend(suspensions);
+    amend(endings);
   }
 
   bool counts(const StoredRecord& record) const {
@@ -272,7 +265,7 @@ class Restorer {
     outcome_.items.push_back(item_of(latest));
     if (latest.job.has_pin()) amendments_.emplace_back(job.id(), control::restoring(latest.job.pin()));
     pb::Job wanted = control::turned_to(latest.job, job);
-    if (is_in_doubt(latest.stamp.generation())) control::suspend_readers(wanted);
+    if (is_in_doubt(latest.stamp.generation())) control::remove_all_readers(wanted);
     if (inheritance_.doubt.since() == 0) control::resume_readers(wanted);
     if (drop_former_readers(wanted, latest, listed)) {
       // The record that says so may have gone with workers that are given up, and the table may go next.
@@ -301,7 +294,7 @@ class Restorer {
       });
     };
     if (control::has_any_reader(shares) && has_ended(kEveryReader))
-      return shares.clear_shared_with(), shares.clear_other_readers(), shares.clear_suspended_readers(), true;
+      return control::remove_all_readers(shares), true;
     const control::Users in_table = listed ? control::readers_on_record(*listed, *listed) : readers;
     const auto is_unlisted = [&](const std::string& reader) {
       return std::ranges::count(in_table, reader) == 0;

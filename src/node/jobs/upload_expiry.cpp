@@ -9,8 +9,7 @@ void end_shares_of_upload(control::JobTable& table, Records& records, const std:
   const auto seen = table.get(id);
   if (!seen || seen->state() != pb::UPLOADING || !control::has_any_reader(seen.value())) return;
   const auto end_all = [](pb::Job& job) -> Status {
-    if (job.state() == pb::UPLOADING)
-      job.clear_shared_with(), job.clear_other_readers(), job.clear_suspended_readers();
+    if (job.state() == pb::UPLOADING) control::remove_all_readers(job);
     return {};
   };
   if (!table.update(id, end_all)) return;

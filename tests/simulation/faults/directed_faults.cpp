@@ -1,4 +1,5 @@
 // Faults that a job cannot simply recover from: it must leave a worker out, or be paused.
+#include "control/etcd/keys.hpp"
 #include "tests/simulation/faults/faults.hpp"
 
 namespace farsolve::simulation {
@@ -65,6 +66,40 @@ void Faults::give_up_the_gone_if_awaited() {
     if (2 * orders.without.size() < cluster_.workers().size()) orders = {fault_budget_.gone()};
     const auto recover = [orders](node::Worker& worker) { return worker.records().recover(orders); };
     if (cluster_.ask(*rng_.pick(cluster_.workers()), recover)) return note("gone_were_given_up", "");
+  }
+}
+
+// Voters that know no generation wait for every worker's disk. Only if `recover` says so does
+// the operator give any up, and then none that will come back.
+void Faults::give_up_the_lost_if_all_are_needed() {
+  const auto is_founded = [this] {
+    const auto entries = cluster_.etcd().entries(control::KeyRange::only(control::kGenerationKey));
+    return !entries.empty() && control::is_founded_on(control::ClusterId(cluster_.etcd().clusters()),
+                                                      control::generation_in(entries.front()));
+  };
+  for (const Instant first_order = now() + kTimeToStart; !is_founded(); sleep_for(Seconds(1))) {
+    control::Orders orders{fault_budget_.gone()};
+    Nodes present;
+    for (Node* machine : cluster_.workers()) {
+      node::Worker* worker = cluster_.process(*machine);
+      if (!worker || orders.without.contains(machine->name())) continue;
+      if (worker->members().history().disk_has_past())
+        present.push_back(machine);
+      else if (fault_budget_.damaged().contains(machine->name()))
+        orders.without.insert(machine->name());
+    }
+    if (now() < first_order || orders.empty() || present.empty()) continue;
+    const auto follow_advice = [orders, this](node::Worker& worker) {
+      const auto advice = worker.records().recover();
+      if (advice || advice.error().message.find("all are needed") == std::string::npos) return advice;
+      for (const Node* machine : cluster_.workers()) {
+        if (!fault_budget_.gone().contains(machine->name())) continue;
+        cluster_.drained().insert(machine->name());
+        cluster_.removed().insert(machine->name());
+      }
+      return worker.records().recover(orders);
+    };
+    if (cluster_.ask(*rng_.pick(present), follow_advice)) note("lost_were_given_up", "");
   }
 }
 

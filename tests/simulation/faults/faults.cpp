@@ -262,7 +262,7 @@ void Faults::damage_voters() {
   for (const Node* voter : voters) etcd.mend(*voter);
 }
 
-// With their disks. The workers need no operator for that.
+// With their disks. The workers need no operator for that, if they all have theirs.
 void Faults::lose_voters() {
   sleep_for(Seconds(rng_.between(0, 10)));
   await_trigger();
@@ -278,6 +278,7 @@ void Faults::restart_voters_empty() {
   for (Node* voter : voters) {
     if (--down_[voter->name()] == 0) restart(*voter);
   }
+  give_up_the_lost_if_all_are_needed();
 }
 
 // Voters with old disks, and voters that were away, start a cluster that lacks from a moment to many seconds.
@@ -295,6 +296,7 @@ void Faults::rewind_voters() {
   for (Node* node : nodes) node->lose_power();
   cluster_.etcd().roll_back(std::move(old));
   side_by_side([&] { keep_down(nodes, false); }, [&] { restart_voters(); });
+  give_up_the_lost_if_all_are_needed();  // the copy may be from before the first founding
 }
 
 // One after another, or so quickly that they lose their quorum. That can come in the middle of a founding.

@@ -118,6 +118,7 @@ class Faults {
   void kill_coordinators();
   void wipe_all_workers();
   void give_up_the_gone_if_awaited();
+  void give_up_the_lost_if_all_are_needed();
 
   // The cluster's shape.
   void drain_many();

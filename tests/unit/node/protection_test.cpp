@@ -130,10 +130,10 @@ class SpentIds : public ShownProtection {
     ASSERT_TRUE(world::eventually([&] { return cluster.at("a1", ask).value().empty(); }, Seconds(120)));
   }
 
-  void expect_the_id_to_outlive_the_voters() {
+  void expect_the_id_to_outlive_the_voters(const control::Orders& orders = {}) {
     cluster.etcd.rebuild();
     sleep_for(Seconds(20));
-    EXPECT_THAT(cluster.at("a1", [](Worker& w) { return w.records().recover(); }).value(),
+    EXPECT_THAT(cluster.at("a1", [&](Worker& w) { return w.records().recover(orders); }).value(),
                 testing::ElementsAre("job"));
   }
 };
@@ -145,7 +145,7 @@ TEST_P(SpentIds, OutliveDisksThatAreReplacedAsSoonAsTheyMayBe) {
       wait_until_they_may_stop(names);
       wipe_and_restart(names);
     }
-    expect_the_id_to_outlive_the_voters();
+    expect_the_id_to_outlive_the_voters({.without = {"d1", "d2"}});  // which have had no time to join
   });
 }
 

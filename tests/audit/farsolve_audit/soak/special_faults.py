@@ -249,12 +249,14 @@ class SpecialFaults(generation_faults.GenerationFaults):
         self.admin.ask("solve", job, self._system("random:100:2", columns=0), timeout=20)
 
     def empty_workers_first(self) -> None:
-        """The voters are rebuilt, and empty workers start first, from files without `founding_workers`."""
+        """The voters are rebuilt, and workers start first with their disks not mounted, from files without
+        `founding_workers`. Then the others start, and at last those disks are back."""
         self.require_repair()
         job = self._solved_job()
         empty = [name for site in self.sites for name in self.at(site, self.world.workers)[:2]][:7]
         self.note["rebuilt"] = True
         self.strike("kill", self.workers)
+        copies = [self.copy_disk(name) for name in empty]
         self.destroy(empty)
         self.strike("wipe", self.voters)
         self.excuse(empty + self.voters)
@@ -262,6 +264,10 @@ class SpecialFaults(generation_faults.GenerationFaults):
             self.restart(self.voters + empty)
             time.sleep(15)
             self.admin.ask("solve", job, self._system("plain:100:2"), pinned=0, timeout=20)
+        self.heal()
+        self.admin.ask("solve", job, self._system("plain:100:2"), pinned=0, timeout=20)
+        self.strike("kill", empty)
+        self.put_back(copies)
         self.settle()
 
     # Workers that come and go

@@ -36,20 +36,30 @@ struct Founding : testing::Test {
     answer(names, standing);
   }
 
+  void let_voters_keep_the_upgrade() {
+    survey.lists_jobs = survey.hints_are_current = true;
+    survey.generation.set_ballot(kUpgrade), survey.generation.add_line(kUpgrade);
+  }
+
   Result<FoundingPlan> plan(Index founding_workers = 3) {
     survey.latest = survey.answers.at(best_informed(survey, {})).standing();
-    return plan_founding(survey, {}, founding_workers);
+    return plan_founding(survey, given, founding_workers);
   }
 
   const Names five{"a1", "a2", "b1", "c1", "d1"};
   const Roster grown = roster_with({"a1", "a2", "b1", "b2", "c1", "c2", "d1"});
   Survey survey;
+  Orders given;
 };
 
 TEST_F(Founding, OfASecondUpgradeGivesUpTheDisksOfTheFirst) {
   answer_in_format_2(five), answer_upgraded({"b2", "c2"}, grown);
   for (const bool voters_have_their_disks : {true, false}) {
-    survey.lists_jobs = voters_have_their_disks;
+    survey.lists_jobs = survey.hints_are_current = voters_have_their_disks;
+    if (!voters_have_their_disks) {
+      EXPECT_THAT(plan().error().message, HasSubstr("b2, c2 have disks of another history"));
+      given.without = {"b2", "c2"};
+    }
     EXPECT_EQ(plan()->witnesses, five);
     EXPECT_TRUE(plan()->roster.at("b2").given_up());
     EXPECT_FALSE(survey.latest.has_root());
@@ -61,6 +71,8 @@ TEST_F(Founding, OfASecondUpgradeWithoutTheVotersIsNotOutvotedByTheWorkersOfTheF
   Roster all = roster_with(added);
   all.merge(roster_with(five));
   answer_in_format_2(five), answer_upgraded(added, all);
+  EXPECT_FALSE(plan());
+  given.force = true;
   EXPECT_EQ(plan()->witnesses, five);
 
   for (const std::string& name : added) {
@@ -85,8 +97,7 @@ TEST_F(Founding, OfASecondUpgradeWaitsWhileOnlyTheFirstOnesDisksMakeAMajority) {
 
 TEST_F(Founding, CountsWorkersThatMissedTheUpgradeIfTheVotersHaveIt) {
   answer_in_format_2({"a1", "b1"}), answer_upgraded({"c1"}, roster_with(five));
-  survey.lists_jobs = true;
-  survey.generation.set_ballot(kUpgrade), survey.generation.add_line(kUpgrade);
+  let_voters_keep_the_upgrade();
   EXPECT_EQ(plan()->intact, Names({"a1", "b1", "c1"}));
   EXPECT_TRUE(survey.latest.has_root());
 }
@@ -101,7 +112,7 @@ TEST_F(Founding, IsNotTurnedBackByOldVotersAndAMinorityOfOldDisks) {
 TEST_F(Founding, WaitsForEveryMemberIfRemovedWorkersMayHaveHadTheOtherCopies) {
   Roster roster = roster_with(five);
   for (const char* name : {"a2", "d1"}) roster[name].set_removed(true);
-  answer_upgraded({"a1", "b1"}, roster);
+  answer_upgraded({"a1", "b1"}, roster), let_voters_keep_the_upgrade();
   EXPECT_TRUE(plan(2));
   for (const char* name : {"a2", "d1"}) roster[name].set_may_have_records(true);
   answer_upgraded({"a1", "b1"}, roster);
@@ -112,6 +123,7 @@ TEST_F(Founding, WaitsForEveryMemberIfRemovedWorkersMayHaveHadTheOtherCopies) {
 
 TEST_F(Founding, CountsEmptyDisksTogetherWithTheAbsent) {
   answer_upgraded({"a1", "b1", "c1"}, grown), answer({"a2", "b2", "c2"}, {});
+  let_voters_keep_the_upgrade();
   ASSERT_FALSE(plan());
   const auto without_the_dead = plan_founding(survey, {.without = {"d1"}}, 3);
   ASSERT_FALSE(without_the_dead);
@@ -123,8 +135,20 @@ TEST_F(Founding, TakesNoWipedDiskForIntactBecauseAnOldRosterCallsItsWorkerNew) {
   Roster roster = grown;
   for (auto& [name, record] : roster) record.set_joining(name != "a1");
   answer_upgraded({"a1", "b1", "c1"}, roster), answer({"a2", "b2"}, {});
+  let_voters_keep_the_upgrade();
   ASSERT_FALSE(plan());
   EXPECT_THAT(plan().error().message, HasSubstr("no word from c2, d1"));
+}
+
+TEST_F(Founding, TakesAMajorityForTheLatestOnlyBesideTheVotersKeys) {
+  answer_upgraded({"a1", "b1", "c1", "d1"}, roster_with(five));
+  ASSERT_FALSE(plan());
+  EXPECT_THAT(plan().error().message, HasSubstr("`farsolve recover --without a2`"));
+  EXPECT_EQ(plan_founding(survey, {.without = {"a2"}, .lacks_key = true}, 3).error().code, Code::denied);
+  EXPECT_TRUE(plan_founding(survey, {.without = {"a2"}}, 3)->is_in_doubt);
+
+  let_voters_keep_the_upgrade();
+  EXPECT_FALSE(plan()->is_in_doubt);
 }
 
 TEST_F(Founding, GoesByALoweredFoundingWorkers) {

@@ -43,8 +43,8 @@ class Users : public testing::TestWithParam<int> {
     return caller ? std::nullopt : std::optional(caller.error().code);
   }
 
-  void recover() {
-    cluster.at("a1", [&](Worker& worker) { return worker.records().recover(); }).value();
+  void recover(const control::Orders& orders = {}) {
+    cluster.at("a1", [&](Worker& worker) { return worker.records().recover(orders); }).value();
     sleep_for(kUntilAllIsQuiet);
   }
 
@@ -119,9 +119,10 @@ TEST_P(Users, AnOldDiskCannotUndoARevocationAfterTheVotersAreLost) {
       });
       EXPECT_EQ(caller.ok(), name == "ann");
     }
-    recover();
+    recover({.without = {"a1", "d2"}});
     cluster.world.node("d2").restart();
     sleep_for(kUntilAllIsQuiet);
+    recover({.imports = {"d2"}});
     for (const auto via : {"a1", "c1", "d2"}) {
       EXPECT_EQ(refusal(via, "ann"), std::nullopt);
       EXPECT_EQ(refusal(via, "bob"), Code::unauthenticated);

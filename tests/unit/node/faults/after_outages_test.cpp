@@ -1,6 +1,7 @@
 // What must hold between an outage and the return of the last workers: for shares, tokens and members' jobs.
 #include <gtest/gtest-spi.h>
 
+#include "control/jobs/readers.hpp"
 #include "node/api/api.hpp"
 #include "node/http/target.hpp"
 #include "tests/unit/node/faults/histories.hpp"
@@ -50,57 +51,58 @@ class AfterOutages : public Histories {
     ask([&](Worker& worker) { return worker.uploads().create(id, {24}, {}, {}, {}, sender); }).value();
   }
 
-  void suspend_all_shares() { sleep_for(kUntilAllIsQuiet), leave_the_few_behind(), go_on_with_the_few(); }
+  void end_all_shares() { sleep_for(kUntilAllIsQuiet), leave_the_few_behind(), go_on_with_the_few(); }
 
-  void expect_only_untouched_upload_to_resume(const Sender& sender) {
+  void expect_no_upload_to_be_shared_again(const Sender& sender) {
     for (const char* id : {"reopened", "untouched"}) open(id, sender), share(id, "bob");
-    suspend_all_shares();
-    EXPECT_EQ(listed("reopened")->suspended_readers_size(), 1);
+    end_all_shares();
     open("reopened", sender), import(most);
     EXPECT_THAT(listed("reopened")->shared_with(), IsEmpty());
-    EXPECT_THAT(listed("untouched")->shared_with(), ElementsAre("bob"));
+    EXPECT_THAT(listed("untouched")->shared_with(), IsEmpty());
   }
 
   std::map<std::string, Api*> apis;
 };
 
-TEST_P(AfterOutages, ASuspendedShareDoesNotPassToAnAnonymousSender) {
-  run([&] { expect_only_untouched_upload_to_resume({.is_anonymous = true}); });
+TEST_P(AfterOutages, AnEndedShareDoesNotPassToAnAnonymousSender) {
+  run([&] { expect_no_upload_to_be_shared_again({.is_anonymous = true}); });
 }
 
-TEST_P(AfterOutages, ASuspendedShareDoesNotPassToALaterAdmission) {
-  run([&] { expect_only_untouched_upload_to_resume({.admit_only = true}); });
+TEST_P(AfterOutages, AnEndedShareDoesNotPassToALaterAdmission) {
+  run([&] { expect_no_upload_to_be_shared_again({.admit_only = true}); });
 }
 
-TEST_P(AfterOutages, ASuspendedShareDoesNotPassToANewUserOfItsReadersName) {
+TEST_P(AfterOutages, AnEndedShareDoesNotPassToANewUserOfItsReadersName) {
   run([&] {
     // The accounts forget the name of a user who never had a token.
-    for (const char* user : {"/v1/users/bob", "/v1/users/cat"})
-      EXPECT_EQ(refusal_of("PUT", user), std::nullopt);
-    solve("dam", 1), share("dam", "bob"), suspend_all_shares();
-    EXPECT_EQ(listed("dam")->suspended_readers_size(), 1);
-    for (const char* user : {"/v1/users/bob", "/v1/users/cat"})
-      EXPECT_EQ(refusal_of("DELETE", user), std::nullopt);
+    EXPECT_EQ(refusal_of("PUT", "/v1/users/bob"), std::nullopt);
+    solve("dam", 1), share("dam", "bob"), end_all_shares();
+    EXPECT_EQ(refusal_of("DELETE", "/v1/users/bob"), std::nullopt);
     sleep_for(kTimeToCollect);
-    EXPECT_EQ(refusal_of("PUT", "/v1/users/bob"), Code::conflict);
-    EXPECT_EQ(refusal_of("PUT", "/v1/users/cat"), std::nullopt);
+    EXPECT_EQ(refusal_of("PUT", "/v1/users/bob"), std::nullopt);
+    import(most), lose_the_voters();
+    EXPECT_FALSE(control::has_any_reader(listed("dam").value()));
   });
 }
 
 TEST_P(AfterOutages, MembersKeepTheirJobsIfTheyReturnWhileRemovedWorkersFoundAgain) {
   run([&] {
+    const Snapshot before_the_removal = cluster.etcd.snapshot();
     stop(most);
     for (const std::string& name : most)
       ask([&](Worker& worker) { return worker.members().remove(name); }).value();
     const std::string x = solve("dam", 1);
-    stop(few), cluster.etcd.roll_back(empty), start(most), sleep_for(3 * kUntilAllIsQuiet), via = "a2";
+    stop(few), cluster.etcd.roll_back(before_the_removal), start(most), sleep_for(3 * kUntilAllIsQuiet),
+        via = "a2";
     const std::string other_x = solve("other", 2);
     if (GetParam() % 2) {
       stop(most), cluster.etcd.roll_back(empty), start(all);
     } else {
       cluster.etcd.roll_back(empty), sleep_for(Seconds(10)), start(few);
     }
-    sleep_for(kTimeToCollect), import(few);
+    sleep_for(kTimeToCollect);
+    ask([](Worker& worker) { return worker.records().recover({.force = true}); }).value();
+    import(few);
     ASSERT_TRUE(listed("dam"));
     EXPECT_EQ(x_of("dam"), x);
     EXPECT_EQ(x_of("other"), other_x);

@@ -190,13 +190,29 @@ TEST_P(AnImport, KeepsBothPinnedMatricesOfOneIdAndFreesEachByItself) {
   });
 }
 
+// Only here has no forced recovery ended them all.
 TEST_P(AnImport, EndsTheSharesThatItsWorkersEndedAndNoOthers) {
+  cluster.run([&] {
+    solve("dam", 1), share("dam", "bob"), share("dam", "cat"), sleep_for(kUntilAllIsQuiet);
+    const Snapshot before_the_removal = cluster.etcd.snapshot();
+    stop(most);
+    for (const std::string& name : most)
+      ask([&](Worker& worker) { return worker.members().remove(name); }).value();
+    share("dam", "bob", false), share("dam", "eve");
+    stop(few), cluster.etcd.roll_back(before_the_removal), start(most), via = "a2";
+    share("dam", "dan"), import(few);
+    for (int i = 0; i < 2; ++i, lose_the_voters())
+      EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat", "dan"));
+  });
+}
+
+TEST_P(AnImport, NeitherBringsAShareNorEndsOneThatWasGivenAgain) {
   cluster.run([&] {
     solve("dam", 1), share("dam", "bob"), share("dam", "cat");
     leave_the_few_behind();
     share("dam", "bob", false), share("dam", "eve");
     go_on_with_the_few();
-    share("dam", "dan");
+    share("dam", "cat"), share("dam", "dan");
     lose_the_voters();
     import({"a2", "b2", "c2", "d1"});
     for (int i = 0; i < 2; ++i, lose_the_voters())

@@ -1,6 +1,4 @@
 // What an import leaves as it is, what it tells the operator, and whom its workers admit meanwhile.
-#include <gtest/gtest-spi.h>
-
 #include "control/jobs/provisional.hpp"
 #include "node/api/documents/doctor.hpp"
 #include "node/api/documents/stopping.hpp"
@@ -48,7 +46,8 @@ class Imports : public Histories {
   }
 
   void start_the_removed_without_the_few() {
-    stop(few), cluster.etcd.roll_back(empty), start(most), sleep_for(kTimeToCollect), via = "a2";
+    stop(few), cluster.etcd.roll_back(empty), start(most), via = "a2";
+    ask([](Worker& worker) { return worker.records().recover({.force = true}); }).value();
   }
 
   // Only c2, d1 and d2 know of the revocation, and they are never imported.
@@ -94,7 +93,8 @@ TEST_P(Imports, LeaveAnIdBoundToTheClustersOwnNumbers) {
   cluster.run([&] {
     const System theirs("dam", 64, 1), own("dam", 64, 2);
     // So their copy of the key looks the later.
-    sleep_for(kUntilAllIsQuiet), leave_the_few_behind(), lose_the_voters(), lose_the_voters();
+    sleep_for(kUntilAllIsQuiet), leave_the_few_behind();
+    for (int i = 0; i < 2; ++i) cluster.etcd.roll_back(cluster.etcd.snapshot()), sleep_for(kUntilAllIsQuiet);
     commit_and_lose(theirs), commit_and_lose(System("theirs", 64, 1));
     go_on_with_the_few(), commit_and_lose(own), import(most);
     for (int i = 0; i < 2; ++i, lose_the_voters()) {
@@ -109,11 +109,11 @@ TEST_P(Imports, LeaveAnIdBoundToTheClustersOwnNumbers) {
   });
 }
 
-TEST_P(Imports, ThatNobodyOrderedHaveTheDoctorNameTheJobsThatLostTheirIds) {
+TEST_P(Imports, HaveTheDoctorNameTheJobsThatLostTheirIds) {
   cluster.run([&] {
     remove(most, false);
     const std::string x = solve("dam", 1);
-    start_the_removed_without_the_few(), solve("dam", 2), start(few), sleep_for(3 * kUntilAllIsQuiet);
+    start_the_removed_without_the_few(), solve("dam", 2), import(few);
     const std::string said = findings();
     ASSERT_THAT(said, HasSubstr("dam.imported-"));
     const std::string id = said.substr(said.find("dam.imported-"), std::strlen("dam.imported-1a2b3c4d"));
@@ -220,6 +220,10 @@ TEST_P(Imports, OfRetiredWorkersEndNoSuspension) {
   cluster.run([&] { EXPECT_FALSE(admits_a_revoked_token_once_the_retired_are_imported(true)); });
 }
 
+TEST_P(Imports, OfWorkersThatWereRemovedWithoutADrainEndNoSuspension) {
+  cluster.run([&] { EXPECT_FALSE(admits_a_revoked_token_once_the_retired_are_imported(false)); });
+}
+
 TEST_P(Imports, EndNoSuspensionWhileHalfAreUnheard) {
   cluster.run([&] { EXPECT_FALSE(admits_a_token_that_half_have_revoked(false)); });
 }
@@ -228,7 +232,7 @@ TEST_P(Imports, EndNoSuspensionWhileHalfOfAShrunkRosterAreUnheard) {
   cluster.run([&] { EXPECT_FALSE(admits_a_token_that_half_have_revoked(true)); });
 }
 
-TEST_P(Imports, OfEveryMemberEndASuspensionWithoutTheRetired) {
+TEST_P(Imports, OfEveryMemberEndNoSuspension) {
   cluster.run([&] {
     for (const std::string user : {"admin", "bob", "dan"}) add_user(user, user + "'s").value();
     sleep_for(kUntilAllIsQuiet), stop({"a1"}), via = "d1", remove({"a2", "b2", "c2"}, true);
@@ -239,16 +243,8 @@ TEST_P(Imports, OfEveryMemberEndASuspensionWithoutTheRetired) {
     import({"b1", "c1"});
     EXPECT_TRUE(refusal_of("bob", via));
     import({"d1", "d2"});
-    EXPECT_FALSE(refusal_of("bob", via));
+    EXPECT_EQ(refusal_of("bob", via), Code::unauthenticated);
     EXPECT_EQ(refusal_of("dan", via), Code::unauthenticated);
-  });
-}
-
-// A known issue: their disks are those of members, without whom the rest can have confirmed nothing.
-TEST_P(Imports, IsExpectedToFailToKeepASuspensionIfTheyWereRemovedWithoutADrain) {
-  cluster.run([&] {
-    const bool is_admitted = admits_a_revoked_token_once_the_retired_are_imported(false);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_admitted), "is_admitted");
   });
 }
 
@@ -267,7 +263,7 @@ TEST_P(Imports, AreNotOrderedByWorkersThatTheOperatorHasGivenUp) {
   });
 }
 
-TEST_P(Imports, ThatNobodyOrderedGiveNobodyAccess) {
+TEST_P(Imports, GiveNobodyAccess) {
   cluster.run([&] {
     for (const std::string user : {"admin", "bob", "dan"}) add_user(user, user + "'s").value();
     remove(most, false);
@@ -276,7 +272,7 @@ TEST_P(Imports, ThatNobodyOrderedGiveNobodyAccess) {
     change([](pb::Accounts& accounts) { control::remove_user(accounts, "eve"); }).value();
     start_the_removed_without_the_few(), add_user("cat", "namesake's").value();
     change([](pb::Accounts& accounts) { control::remove_user(accounts, "dan"); }).value();
-    start(few), sleep_for(3 * kUntilAllIsQuiet);
+    import(few);
     for (int i = 0; i < 2; ++i, lose_the_voters()) {
       for (const char* token : {"admin", "bob", "namesake"}) EXPECT_FALSE(refusal_of(token, "a1")) << token;
       for (const char* token : {"ann", "laptop", "cat", "dan", "phone", "eve"})
@@ -285,40 +281,17 @@ TEST_P(Imports, ThatNobodyOrderedGiveNobodyAccess) {
   });
 }
 
-// A known issue: a stale member, or an admin who has ended access meanwhile, would make that a leak.
-TEST_P(Imports, IsExpectedToFailToBringBackTheTokensOfMembersThatWereLeftOut) {
-  cluster.run([&] {
-    add_user("admin", "admin's").value(), remove(most, false), add_user("ann", "ann's").value();
-    start_the_removed_without_the_few(), start(few), sleep_for(3 * kUntilAllIsQuiet);
-    const bool is_refused = refusal_of("ann", "a1").has_value();
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
-  });
-}
-
-// A known issue: accounts that have never been changed give way to the imported ones.
-TEST_P(Imports, IsExpectedToFailToKeepOutAUserWhoseRemovalTheImportedMemberMissed) {
+TEST_P(Imports, BringNoTokenToAClusterWhoseAccountsHaveNeverChanged) {
   cluster.run([&] {
     const Names members(few.begin(), few.end() - 1), stale{few.back()};
     via = members[0], remove(most, false), add_user("admin", "admin's").value();
     add_user("eve", "eve's").value(), sleep_for(kUntilAllIsQuiet);
     stop(stale), change([](pb::Accounts& accounts) { control::remove_user(accounts, "eve"); }).value();
-    stop(members), cluster.etcd.roll_back(empty), start(most), sleep_for(kTimeToCollect), via = "a2";
-    import(stale);
-    const bool is_admitted = !refusal_of("eve", via);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_admitted), "is_admitted");
-  });
-}
-
-// A known issue: no import gives a job a reader, or ends one that the cluster has.
-TEST_P(Imports, IsExpectedToFailToBringBackTheSharesAndDeletionsOfMembersThatWereLeftOut) {
-  cluster.run([&] {
-    solve("shared", 1), solve("deleted", 2), remove(most, false);
-    share("shared", "bob"), erase("deleted");
-    start_the_removed_without_the_few(), start(few), sleep_for(3 * kUntilAllIsQuiet);
-    const auto readers = listed("shared")->shared_with();
-    const pb::JobState state = listed("deleted")->state();
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(readers, ElementsAre("bob")), "readers");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, pb::DELETED), "state");
+    start_the_removed_without_the_few(), import(stale);
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      for (const std::string& name : {via, stale[0]})
+        EXPECT_EQ(refusal_of("eve", name), Code::unauthenticated);
+    }
   });
 }
 

@@ -58,7 +58,7 @@ TEST_F(ALargeSite, ThatKeepsARemovedWorkerOutIsNotRecoveredAgainAndAgain) {
     };
     sleep_for(Seconds(30));
     cluster.world.node("a4").crash();
-    cluster.etcd.rebuild();
+    cluster.etcd.roll_back(cluster.etcd.snapshot());
     sleep_for(Seconds(30));
     recover({});
     remove({"a4", "b2", "b3", "b4", "c2", "c3", "c4", "d2", "d3", "d4"});

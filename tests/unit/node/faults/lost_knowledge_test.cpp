@@ -71,7 +71,7 @@ class LostKnowledge : public Histories {
   Snapshot before_the_end;
 };
 
-TEST_P(LostKnowledge, AForcedRecoverySuspendsAllAccessUntilEnoughWorkersAreImported) {
+TEST_P(LostKnowledge, AForcedRecoveryEndsAllAccessAndNoImportBringsItBack) {
   cluster.run([&] {
     end_access_unheard();
     stop(most);
@@ -84,10 +84,10 @@ TEST_P(LostKnowledge, AForcedRecoverySuspendsAllAccessUntilEnoughWorkersAreImpor
       EXPECT_THAT(listed("dam")->shared_with(), IsEmpty());
     }
     EXPECT_THAT(caller("bob").error().message, HasSubstr("token renew bob"));
-    import({"a2", "b2", "c2"});
+    import({"a2", "b2", "c2", "d1"});
     for (int i = 0; i < 2; ++i, lose_the_voters()) {
-      EXPECT_THAT(admitted(), ElementsAre("admin", "bob", "cat"));
-      EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat"));
+      EXPECT_THAT(admitted(), ElementsAre("admin"));
+      EXPECT_THAT(listed("dam")->shared_with(), IsEmpty());
     }
   });
 }
@@ -129,11 +129,11 @@ TEST_P(LostKnowledge, ASuspendedAdminIsNoWayIn) {
   });
 }
 
-TEST_P(LostKnowledge, GivingUpAMinoritySuspendsNothing) {
+TEST_P(LostKnowledge, GivingUpAMinoritySuspendsNothingIfTheVotersHaveTheirDisks) {
   cluster.run([&] {
     end_access_unheard();
-    cluster.etcd.roll_back(empty), sleep_for(Seconds(10));
-    const control::Orders orders{.force = true, .token = sha256(token_of("admin's"))};
+    cluster.etcd.roll_back(cluster.etcd.snapshot()), sleep_for(Seconds(1));
+    const control::Orders orders{.force = true, .token = sha256(token_of("admin's")), .lacks_key = true};
     ask([&](Worker& worker) { return worker.records().recover(orders); }).value();
     EXPECT_THAT(admitted(), ElementsAre("admin", "bob", "cat"));
     EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat"));
@@ -316,6 +316,7 @@ TEST_P(LostKnowledge, WorkersFromBeforeAReturnToCopiesDoNotOutvoteItIfTheVotersA
     put_back(copies), cluster.etcd.roll_back(voters), start(few);
     const std::string x = solve("between", 2);
     stop(few), cluster.etcd.roll_back(empty), start(all);
+    ask([](Worker& worker) { return worker.records().recover({.force = true}); }).value();
     EXPECT_EQ(x_of("between"), x);
   });
 }
@@ -394,7 +395,8 @@ TEST_P(LostKnowledge, MembersKeepTheirJobsForAnImportIfRemovedWorkersHaveFounded
     for (const std::string& name : most)
       ask([&](Worker& worker) { return worker.members().remove(name); }).value();
     const std::string x = solve("dam", 1);
-    stop(few), cluster.etcd.roll_back(empty), start(most), sleep_for(3 * kUntilAllIsQuiet), via = "a2";
+    stop(few), cluster.etcd.roll_back(empty), start(most), via = "a2";
+    ask([](Worker& worker) { return worker.records().recover({.force = true}); }).value();
     if (GetParam() % 2) lose_the_voters();
     start(few), sleep_for(kTimeToCollect), import(few);
     EXPECT_EQ(x_of("dam"), x);

@@ -35,6 +35,19 @@ class LostVoters : public testing::TestWithParam<int> {
     sleep_for(kUntilAllIsQuiet);
   }
 
+  // As after a power cut.
+  void restart_the_voters() {
+    cluster.etcd.roll_back(cluster.etcd.snapshot());
+    sleep_for(kUntilAllIsQuiet);
+  }
+
+  // Nothing serves until an operator has named them.
+  void give_up(const Names& names) {
+    sleep_for(kUntilAllIsQuiet);
+    expect_to_wait_for(fmt::format("--without {}`", fmt::join(names, " ")));
+    recover({{names.begin(), names.end()}}).value();
+  }
+
   Status may_work(const std::string& name) {
     return cluster.once_at(name, [](Worker& worker) { return worker.members().quorum().check(); });
   }
@@ -86,12 +99,37 @@ class LostVoters : public testing::TestWithParam<int> {
   const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
 };
 
-TEST_P(LostVoters, NeedNoOperatorOnceAMajorityIsBack) {
+TEST_P(LostVoters, NeedNoOperatorOnceEveryWorkerIsBack) {
+  cluster.run([&] {
+    solve();
+    const std::string answer = cluster.result("a1", "job").value();
+    each({"d2"}, &world::Node::crash);
+    lose_the_voters();
+    expect_to_wait_for("no word from d2");
+    each({"d2"}, &world::Node::restart);
+    EXPECT_EQ(cluster.result("a1", "job").value(), answer);
+  });
+}
+
+TEST_P(LostVoters, ThatLackTheLatestFoundingDoWithoutAMinorityEvenIfThePowerFailsAgain) {
+  cluster.run([&] {
+    solve();
+    each({"c2", "d1", "d2"}, &world::Node::crash);
+    const auto before_the_founding = cluster.etcd.snapshot();
+    restart_the_voters();
+    cluster.etcd.roll_back(before_the_founding);
+    await_writes(control::kGenerationKey, 1);
+    restart_the_voters();
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST_P(LostVoters, ThatHaveTheirDisksNeedNoOperatorOnceAMajorityIsBack) {
   cluster.run([&] {
     solve();
     const std::string answer = cluster.result("a1", "job").value();
     each({"c1", "c2", "d1", "d2"}, &world::Node::crash);
-    lose_the_voters();
+    restart_the_voters();
     expect_to_wait_for("c1, c2, d1, d2");
     each({"c1"}, &world::Node::restart);
     EXPECT_EQ(cluster.result("a1", "job").value(), answer);
@@ -158,6 +196,7 @@ TEST_P(LostVoters, AreNotTakenOverByADiskOfAnotherCluster) {
     cluster.world.node("d2").drive().roll_back(foreign);
     cluster.etcd.rebuild();
     each(all, &world::Node::restart);
+    give_up({"d2"});
     EXPECT_TRUE(cluster.result("a1", "job"));
     sleep_for(kUntilAllIsQuiet);
     expect_to_be_kept_out({"d2"});
@@ -189,7 +228,7 @@ TEST_P(LostVoters, WorkersThatHaveNotRejoinedStillCountTowardsTheCapacity) {
   cluster.run([&] {
     solve();
     each({"c2", "d1", "d2"}, &world::Node::crash);
-    lose_the_voters();
+    restart_the_voters();
     cluster.result("a1", "job").value();
     const Shape needs_all_eight{22'000};
     ASSERT_GT(scheduler::memory_needed(needs_all_eight.matrix_size(), 5), 5 * kGiB);
@@ -236,6 +275,7 @@ TEST_P(LostVoters, WipedWorkersNeitherDenyNorTakeAnIdHoweverLongTheyAreAlone) {
     EXPECT_EQ(cluster.upload("b1", System("job", 24, 2)).error().code, Code::unavailable);
 
     each(intact, &world::Node::restart);
+    give_up(wiped);
     EXPECT_EQ(cluster.result("a1", "job").value(), answer);
   });
 }
@@ -269,7 +309,7 @@ TEST_P(LostVoters, WithoutFoundingWorkersNobodyTakesTheClusterForNew) {
     EXPECT_FALSE(cluster.upload("b1", System("job", 24, 2)));
 
     each(intact, &world::Node::restart);
-    sleep_for(kUntilAllIsQuiet);
+    give_up(wiped);
     EXPECT_THAT(recover().value(), ElementsAre("job"));
     EXPECT_EQ(cluster.result("a1", "job").value(), answer);
   });
@@ -462,7 +502,7 @@ TEST(AFounding, SucceedsWithFiveVotersOfEightAnd129WorkersOf256OnFullDisks) {
       node.drive().set_taken_by_others(node.drive().space().total);
       if (node.name().starts_with("voter") ? ++voters <= 5 : ++workers <= 129) node.restart();
     }
-    cluster.etcd.rebuild();
+    cluster.etcd.roll_back(cluster.etcd.snapshot());
     const auto status = [](Worker& worker) { return worker.jobs().status("job", Seconds(0)); };
     EXPECT_EQ(cluster.at("a1", status)->job.state(), pb::CANCELLED);
   });
@@ -527,7 +567,10 @@ class LostVotersAfterGrowth : public LostVoters {
   void expect_all_back_with_the_newcomers() {
     each(newcomers, &world::Node::restart);
     sleep_for(10 * kUntilAllIsQuiet);  // for the collectors
-    if (was_forced) expect_to_be_kept_out(newcomers), take_back(newcomers);
+    if (was_forced)
+      expect_to_be_kept_out(newcomers), take_back(newcomers);
+    else
+      give_up({"b1", "c1"});
     EXPECT_THAT(recover().value(), ElementsAre("job"));
     EXPECT_TRUE(cluster.result("a1", "job"));
     sleep_for(kUntilAllIsQuiet);
@@ -620,11 +663,13 @@ TEST_P(LostVotersAfterGrowth, AlsoIfTheirStandingIsDamaged) {
   });
 }
 
-TEST_P(LostVotersAfterGrowth, AnImportBringsItsUsersToAClusterThatHasNone) {
+TEST_P(LostVotersAfterGrowth, AnImportBringsItsUsersWithoutTokensToAClusterThatHasNone) {
   cluster.run([&] {
     grow_lose_and_force();
     expect_all_back_with_the_newcomers();
-    expect_ann_to_be_known();
+    EXPECT_THAT(callers("ann"), ElementsAre("nobody"));
+    const auto name = cluster.at("a1", [](Worker& w) { return Result(w.accounts().user("ann").name()); });
+    EXPECT_EQ(name.value(), "ann");
   });
 }
 
@@ -1031,7 +1076,8 @@ TEST_P(SwappedVoters, AreFoundOutByWorkersThatWereGivenUpAndKnowBetter) {
 TEST_P(SwappedVoters, NeedNoOperatorIfThePowerFailsDuringAFounding) {
   cluster.run([&] {
     solve();
-    cluster.etcd.rebuild();
+    // Empty voters know the members only from a founding's second write on.
+    cluster.etcd.roll_back(GetParam() == 1 ? cluster.etcd.snapshot() : empty);
     await_writes(control::kGenerationKey, GetParam());
     each(all, [](world::Node& node) { node.lose_power(); });
     swap_for(cluster.etcd.snapshot());
@@ -1043,7 +1089,7 @@ TEST_P(SwappedVoters, NeedNoOperatorIfThePowerFailsDuringAFounding) {
 TEST_P(SwappedVoters, LoseNothingToAFounderThatWakesInALaterGeneration) {
   cluster.run([&] {
     solve();
-    cluster.etcd.rebuild();
+    cluster.etcd.roll_back(cluster.etcd.snapshot());
     world::Node& frozen =
         cluster.world.node(GetParam() == 3 ? await_writes(control::kEpochKey, 1)
                                            : await_writes(control::kGenerationKey, GetParam()));
@@ -1127,6 +1173,7 @@ TEST_P(RewoundVoters, DoNotFreeAnIdWithTheFewDisksThatHadItsLastRecord) {
     each(holders, &world::Node::wipe);
     each(holders, &world::Node::restart);
     lose_the_voters();
+    recover({{holders.begin(), holders.end()}}).value();
     const auto job = listed();
     EXPECT_TRUE(job) << job.error().message;
   });

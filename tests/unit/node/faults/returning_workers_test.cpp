@@ -10,17 +10,23 @@ namespace {
 class ReturningWorkers : public Histories {
  protected:
   // Returns the x of a job that only the few know.
-  std::string start_removed_workers_first() {
-    sleep_for(kUntilAllIsQuiet), stop(most);
+  std::string start_removed_workers_first(bool voters_have_a_copy = false) {
+    sleep_for(kUntilAllIsQuiet);
+    const Snapshot voters = voters_have_a_copy ? cluster.etcd.snapshot() : empty;
+    stop(most);
     for (const std::string& name : most)
       ask([&](Worker& worker) { return worker.members().remove(name); }).value();
     const std::string x = solve("dam", 1);
-    stop(few), cluster.etcd.roll_back(empty), start(most), sleep_for(kTimeToCollect), via = "a2";
+    stop(few), cluster.etcd.roll_back(voters), start(most), sleep_for(kTimeToCollect), via = "a2";
     return x;
   }
 
   Code refusal_of_status(const std::string& id) {
     return cluster.once_at(via, [&](Worker& worker) { return worker.table().get(id); }).error().code;
+  }
+
+  Result<Names> recover(const control::Orders& orders) {
+    return cluster.once_at(via, [&](Worker& worker) { return worker.records().recover(orders); });
   }
 
   // Returns whether his token may then order a recovery.
@@ -66,46 +72,56 @@ TEST_P(ReturningWorkers, ThatWereDrainedAndRemovedWaitForTheMembers) {
   });
 }
 
-TEST_P(ReturningWorkers, OfWhichOneIsDrainingDoWithoutAMinority) {
+TEST_P(ReturningWorkers, ThatWereRemovedWithoutADrainWaitForTheMembers) {
   cluster.run([&] {
-    const std::string x = solve("dam", 1);
-    ask([&](Worker& worker) { return worker.members().set_draining("d2", true); }).value();
-    sleep_for(kUntilAllIsQuiet), stop(all), cluster.etcd.roll_back(empty), start(most), via = "a2";
+    const std::string x = start_removed_workers_first();
+    EXPECT_EQ(refusal_of_status("dam"), Code::unavailable);
+    EXPECT_THAT(recover({}).error().message, HasSubstr("`farsolve recover --without a1 b1 c1`"));
+    start(few), sleep_for(kUntilAllIsQuiet), via = "a1";
     EXPECT_EQ(x_of("dam"), x);
   });
 }
 
-// A known issue: their disks are the same as if they had been removed since.
-TEST_P(ReturningWorkers, IsExpectedToFailToDoWithoutAMinorityIfAllTheRestAreDraining) {
+TEST_P(ReturningWorkers, ThatWereRemovedTakeNoEmptyDiskForAMembers) {
   cluster.run([&] {
-    solve("dam", 1);
-    for (const std::string& name : most)
-      ask([&](Worker& worker) { return worker.members().set_draining(name, true); }).value();
-    sleep_for(kUntilAllIsQuiet), stop(all), cluster.etcd.roll_back(empty), start(most),
-        sleep_for(kTimeToCollect);
-    const bool serves = cluster.once_at("a2", [](Worker& worker) { return worker.table().get("dam"); }).ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
+    start_removed_workers_first();
+    each(few, &world::Node::wipe), start(few), sleep_for(kTimeToCollect);
+    EXPECT_EQ(refusal_of_status("dam"), Code::unavailable);
+    EXPECT_THAT(recover({}).error().message, HasSubstr("a1, b1, c1 have empty disks"));
   });
 }
 
-TEST_P(ReturningWorkers, ThatRemovedOnesHaveLeftOutBringTheirJobsWithNoOperator) {
+TEST_P(ReturningWorkers, DoWithoutAMinorityIfTheVotersHaveTheirDisksEvenIfTheyAllDrain) {
   cluster.run([&] {
-    const std::string x = start_removed_workers_first(), other_x = solve("other", 2);
-    for (const std::string& name : few)
-      start({name}), sleep_for(GetParam() % 2 ? kTimeToCollect : Seconds(0));
-    sleep_for(3 * kUntilAllIsQuiet);
+    const std::string x = solve("dam", 1);
+    for (const std::string& name : most)
+      ask([&](Worker& worker) { return worker.members().set_draining(name, true); }).value();
+    sleep_for(kUntilAllIsQuiet), stop(all), cluster.etcd.roll_back(cluster.etcd.snapshot());
+    start(most), via = "a2";
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
+TEST_P(ReturningWorkers, ThatRemovedOnesHaveLeftOutKeepTheirJobsUntilAnOperatorImportsThem) {
+  cluster.run([&] {
+    const bool voters_have_a_copy = GetParam() % 2;
+    const std::string x = start_removed_workers_first(voters_have_a_copy);
+    if (!voters_have_a_copy) recover({.without = {few.begin(), few.end()}}).value();
+    const std::string other_x = solve("other", 2);
+    start(few), sleep_for(kTimeToCollect);
+    EXPECT_FALSE(listed("dam"));
+    import(few);
     for (int i = 0; i < 2; ++i, lose_the_voters()) {
-      ASSERT_TRUE(listed("dam"));
       for (const std::string& name : all) EXPECT_EQ(cluster.result(name, "dam").value(), x);
       EXPECT_EQ(x_of("other"), other_x);
     }
   });
 }
 
-// A known issue: their disks are those of a majority whose minority has gone with the voters.
-TEST_P(ReturningWorkers, IsExpectedToFailToWaitIfTheyWereRemovedWithoutADrain) {
+// A known issue: every disk that starts is then as after a power cut with a minority lost.
+TEST_P(ReturningWorkers, IsExpectedToFailToWaitIfAllVotersGoBackToCopiesFromBeforeTheirRemoval) {
   cluster.run([&] {
-    start_removed_workers_first();
+    start_removed_workers_first(true);
     const Code refusal = refusal_of_status("dam");
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, Code::unavailable), "refusal");
   });
@@ -127,11 +143,23 @@ TEST_P(ReturningWorkers, TakeOrdersFromATokenThatOnlyTheVotersKnow) {
   });
 }
 
-// A known issue: no disk that is left tells that token from a sound one.
-TEST_P(ReturningWorkers, IsExpectedToFailToRefuseAnAdminWhomOnlyTheAbsentKnowAsRevoked) {
+TEST_P(ReturningWorkers, AreNotGivenUpByAnAdminWhoLacksTheKey) {
   cluster.run([&] {
-    const bool may_recover = revoke_an_admin_unheard(false);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(may_recover), "may_recover");
+    revoke_an_admin_unheard(false), via = "a1";
+    const Digest dan = sha256(token_of("dan's"));
+    for (const control::Orders& orders :
+         {control::Orders{.force = true, .token = dan, .lacks_key = true},
+          control::Orders{.without = {most.begin(), most.end()}, .token = dan, .lacks_key = true}})
+      EXPECT_EQ(recover(orders).error().code, Code::denied);
+    EXPECT_EQ(refusal_of_status("dam"), Code::unavailable);
+  });
+}
+
+TEST_P(ReturningWorkers, AreGivenUpAndImportedWithoutTheKeyWhileTheClusterServes) {
+  cluster.run([&] {
+    solve("dam", 1), stop({"d2"});
+    recover({.without = {"d2"}, .lacks_key = true}).value(), start({"d2"});
+    EXPECT_TRUE(recover({.imports = {"d2"}, .lacks_key = true}));
   });
 }
 
@@ -179,7 +207,7 @@ TEST_P(ReturningWorkers, BringBackAPinAgainstWhichTheirAbsenceDoesNotCount) {
   });
 }
 
-TEST_P(ReturningWorkers, EndNoDoubtWhileLaterMembersAreUnheard) {
+TEST_P(ReturningWorkers, ReviveNoTokenWhileLaterMembersAreUnheard) {
   cluster.run([&] {
     each(all, &world::Node::wipe), cluster.etcd.roll_back(empty), start({"a1", "b1", "c1", "a2", "b2"});
     add_user("dan", "dan's").value(), solve("dam", 1), sleep_for(kUntilAllIsQuiet);
@@ -250,17 +278,19 @@ TEST_P(ReturningWorkers, MakeNoVoidRecordCountByTheirImport) {
   });
 }
 
-TEST_P(ReturningWorkers, ResumeNoShareOfAnOpenUploadThatTheyKnowAsEnded) {
+TEST_P(ReturningWorkers, BringBackNoShareOfAnOpenUpload) {
   cluster.run([&] {
     cluster.upload(via, System("dam", 24, 1)).value();
     share("dam", "bob"), share("dam", "cat"), sleep_for(kUntilAllIsQuiet);
     leave_the_few_behind(), share("dam", "bob", false), go_on_with_the_few(), import(most);
-    for (int i = 0; i < 2; ++i, lose_the_voters())
-      EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat"));
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      const auto job = listed("dam");
+      EXPECT_THAT((job ? job.value() : pb::Job()).shared_with(), IsEmpty());
+    }
   });
 }
 
-TEST_P(ReturningWorkers, ResumeTheSharesOfAnUploadThatItsAdmittedSenderHasOpenedSince) {
+TEST_P(ReturningWorkers, BringBackNoShareOfAnUploadThatItsAdmittedSenderHasOpenedSince) {
   cluster.run([&] {
     const auto open = [&](const Sender& sender) {
       ask([&](Worker& worker) { return worker.uploads().create("dam", {24}, {}, {}, {}, sender); }).value();
@@ -270,7 +300,7 @@ TEST_P(ReturningWorkers, ResumeTheSharesOfAnUploadThatItsAdmittedSenderHasOpened
     open({.was_admitted = true}), sleep_for(kUntilAllIsQuiet);
     EXPECT_THAT(listed("dam")->shared_with(), IsEmpty());
     import(most);
-    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat"));
+    EXPECT_THAT(listed("dam")->shared_with(), IsEmpty());
   });
 }
 
