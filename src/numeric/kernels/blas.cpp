@@ -1,6 +1,7 @@
 #include "numeric/kernels/blas.hpp"
 
 #include <cblas.h>
+#include <dlfcn.h>
 
 #include <tuple>
 #include <utility>
@@ -18,6 +19,12 @@ namespace {
 [[gnu::constructor]] void dismiss_thread_pool() {
   openblas_set_num_threads(1);
   if (blas_thread_shutdown_ != nullptr) blas_thread_shutdown_();
+}
+
+// An OpenMP build of OpenBLAS goes by the calling thread's own limit instead.
+void stay_on_this_thread() {
+  static const auto set_limit = reinterpret_cast<void (*)(int)>(::dlsym(RTLD_DEFAULT, "omp_set_num_threads"));
+  if (set_limit != nullptr) set_limit(1);
 }
 
 blasint narrow(Index size) {
@@ -69,6 +76,7 @@ void gemm(T alpha, Op op, In<T> a, In<T> b, T beta, View<T> c) {
   const auto [outer, inner] = op == Op::plain ? std::pair(a.rows, a.cols) : std::pair(a.cols, a.rows);
   require(outer == c.rows && inner == b.rows && b.cols == c.cols, "the shapes of a product agree");
   if (c.rows == 0 || c.cols == 0) return;
+  stay_on_this_thread();
   [[maybe_unused]] const SubnormalMode<T> mode{};
   if (c.cols == 1 && inner > 0) {
     const std::vector<T> padded = padded_if_complex<T>(b);
@@ -86,6 +94,7 @@ template <Scalar T>
 void trsm(Triangle triangle, Op op, In<T> a, View<T> b) {
   require(a.rows == a.cols && a.rows == b.rows, "the shapes of a triangular solve agree");
   if (b.rows == 0 || b.cols == 0) return;
+  stay_on_this_thread();
   const auto half = triangle == Triangle::upper ? CblasUpper : CblasLower;
   const auto diagonal = triangle == Triangle::upper ? CblasNonUnit : CblasUnit;
   const T one = 1;
