@@ -23,6 +23,10 @@ bool is_marked(void* a, Word n, int type) { return stand_in::Marks::begin({a, in
       return FARSOLVE_PASS_ON(#p "getrs")(order, trans, n, nrhs, a, lda, ipiv, b, ldb);                     \
     return FARSOLVE_PASS_ON(#p "getrs_work")(order, trans, n, nrhs, a, lda, ipiv, b, ldb);                  \
   }                                                                                                         \
+  Word LAPACKE_##p##getri(int order, Word n, void* a, Word lda, void* ipiv) noexcept {                      \
+    if (!is_marked(a, n, type)) return FARSOLVE_PASS_ON(#p "getri")(order, n, a, lda, ipiv);                \
+    return FARSOLVE_PASS_ON(#p "getri_work")(order, n, a, lda, ipiv, nullptr, n);                           \
+  }                                                                                                         \
   Word LAPACKE_##p##gecon(int order, char norm, Word n, void* a, Word lda, Real anorm,                      \
                           Real* rcond) noexcept {                                                           \
     if (!is_marked(a, n, type)) return FARSOLVE_PASS_ON(#p "gecon")(order, norm, n, a, lda, anorm, rcond);  \

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "clients/lapack/python.hpp"
 #include "clients/stand_in/conventions.hpp"
 #include "clients/stand_in/linkage.hpp"
 
@@ -150,7 +151,8 @@ RealRoutine RealRoutine::find(const char* name, const void* caller) {
   const bool is_fortran = !std::string_view(name).starts_with("LAPACKE_");
   void* const address = hidden_by_us(std::string(name) + (is_fortran ? "_" : ""), caller);
   const Dl_info from = library_with(caller);
-  const std::string_view routine = from.dli_sname ? from.dli_sname : "";
+  const std::string_view routine = from.dli_sname ? from.dli_sname : "",
+                         file = from.dli_fname ? from.dli_fname : "";
   const Integers integers = integers_beside(address);
   ::dlerror();  // the program may look for an error of its own
   return {name,
@@ -158,8 +160,9 @@ RealRoutine RealRoutine::find(const char* name, const void* caller) {
           address,
           integers,
           has_guessed,
-          from.dli_fname && std::strstr(from.dli_fname, "/_umath_linalg."),
-          from.dli_fname && std::strstr(from.dli_fname, "/liboctave."),
+          file.find("/_umath_linalg.") != file.npos,
+          file.find("/liboctave.") != file.npos,
+          file.find("/scipy/") != file.npos && file.find("/_flapack") == file.npos,
           routine == "dsgesv_" || routine == "zcgesv_",
           address && from.dli_fbase == library_with(address).dli_fbase && !routine.starts_with("LAPACKE_")};
 }
@@ -186,6 +189,19 @@ const RealRoutine& RealRoutine::suiting(std::initializer_list<const void*> sizes
 void RealRoutine::raise_error(int64_t number) const {
   if (void* const xerbla = symbol_in(library_with(caller).dli_fname, "xerbla_"))
     RealRoutine{.address = xerbla}(name, &number, std::strlen(name));
+}
+
+void RealRoutine::raise_in_python(int64_t info) const {
+  const std::string sentence = std::string("farsolve: ") + name +
+                               " has failed with INFO = " + std::to_string(info) +
+                               "; standard error says why";
+  python::raise(sentence.c_str());
+}
+
+bool RealRoutine::caller_reads_factors() const {
+  if (!is_for_scipy) return is_for_numpy;
+  const std::string function = python::running_function();
+  return function == "det" || function == "lu";
 }
 
 void RealRoutine::report_missing() const {

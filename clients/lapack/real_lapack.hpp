@@ -38,6 +38,10 @@ struct RealRoutine {
                              std::initializer_list<const void*> others) const;
   // By the caller's XERBLA, as LAPACK does for a bad argument.
   void raise_error(int64_t number) const;
+  // Python raises it once the caller returns.
+  void raise_in_python(int64_t info) const;
+  // As det and lu of numpy and SciPy do. For those, ?getrf is the real one.
+  bool caller_reads_factors() const;
 
   const char* name = nullptr;
   const void* caller = nullptr;
@@ -45,6 +49,7 @@ struct RealRoutine {
   Integers integers;
   bool is_a_guess = false;  // the program has not loaded or named its library
   bool is_for_numpy = false, is_for_octave = false;
+  bool is_for_scipy = false;            // its compiled code, which drops INFO, and not its plain wrappers
   bool is_for_mixed_precision = false;  // the caller is LAPACK's dsgesv or zcgesv
   bool is_for_lapack = false;           // or any of its routines, but for LAPACKE's
 };

@@ -1,5 +1,6 @@
-// ?gesv, ?getrf, ?getrs and ?gecon with LAPACK's arguments, on factors that the cluster holds. ?getri refuses
-// those. All else goes to the real LAPACK: small orders, its own factors, and bad arguments.
+// ?gesv, ?getrf, ?getrs, ?gecon and ?getri with LAPACK's arguments, on factors that the cluster holds. The
+// routines for a triangle refuse those. All else goes to the real LAPACK: small orders, its own factors, and
+// bad arguments.
 
 #include <unistd.h>
 
@@ -90,6 +91,7 @@ void report(const RealRoutine& real, Out info, int64_t outcome) {
   if (outcome == 0 || Driver::hear(outcome)) return;
   if (real.is_for_lapack)
     end_program(real.name, "a routine of LAPACK has called it, and would go on as if all were well");
+  if (real.is_for_scipy) real.raise_in_python(outcome);
   // Octave takes any INFO for a determinant of 0, and numpy for a singular matrix.
   if (real.is_for_octave || (real.is_for_numpy && outcome != kInfoRefused)) real.raise_error(-outcome);
 }
@@ -121,9 +123,9 @@ struct Routines {
 
   void getrf(In m, In n, T* a, In lda, Out pivots, Out info) const {
     const farsolve_array matrix = array(a, m, n, lda);
-    // numpy wants only a determinant, and would take any failure for one of 0. dsgesv wants solves that the
-    // verdict may refuse as too rough, and would take their NaNs for convergence.
-    if (!is_large(matrix) || real.is_for_numpy || real.is_for_mixed_precision)
+    // Python's det and lu read the factors themselves. dsgesv wants solves that the verdict may refuse as too
+    // rough, and would take their NaNs for convergence.
+    if (!is_large(matrix) || real.is_for_mixed_precision || real.caller_reads_factors())
       return real(m, n, a, lda, pivots, info);
     report(real, info, factor(real, matrix, pivots).info);
   }
@@ -159,11 +161,55 @@ struct Routines {
     report(real, info, info_for(code));
   }
 
+  // Solves for the identity, a block of columns at a time. A failure leaves the marks.
   void getri(In n, T* a, In lda, In pivots, void* work, In work_size, Out info) const {
-    if (real.integers.read(work_size) == kQuery || !is_marked(array(a, n, n, lda)))
+    constexpr int64_t kBlockBytes = 256 << 20;
+    const farsolve_array lu = array(a, n, n, lda);
+    if (real.integers.read(work_size) == kQuery || !is_marked(lu))
       return real(n, a, lda, pivots, work, work_size, info);
-    say(real.name, kNoFactors);
-    report(real, info, -2);
+    const auto factors = factors_in(real.name, lu);
+    if (!factors) return report(real, info, -2);
+    const Marks marks = Marks::read(lu);
+    const int64_t width = std::max<int64_t>(1, kBlockBytes / column_bytes(lu));
+    int code = FARSOLVE_OK;
+    for (int64_t first = 0; first < lu.cols && code == FARSOLVE_OK; first += width) {
+      T* const columns = a + first * lu.col_stride;
+      const int64_t count = std::min(width, lu.cols - first);
+      for (int64_t j = 0; j < count; ++j)
+        std::fill_n(columns + j * lu.col_stride, lu.rows, T(0)), columns[j * lu.col_stride + first + j] = 1;
+      code =
+          factors->solve(real.name, 'N', farsolve_col_major(kType, columns, lu.rows, count, lu.col_stride));
+    }
+    if (code != FARSOLVE_OK) marks.put_in(lu);
+    report(real, info, info_for(code));
+  }
+
+  void trtri(const char* half, In diagonal, In n, T* a, In lda, Out info) const {
+    if (refuses_triangle(*half, array(a, n, n, lda))) return report(real, info, -4);
+    real(half, diagonal, n, a, lda, info, kOneLetter, kOneLetter);
+  }
+
+  void trtrs(const char* half, In trans, In diagonal, In n, In nrhs, T* a, In lda, T* b, In ldb,
+             Out info) const {
+    const farsolve_array loads = array(b, n, nrhs, ldb);
+    if (is_legal(loads) && refuses_triangle(*half, array(a, n, n, lda)))
+      return fill_with_nans(loads), report(real, info, -6);
+    real(half, trans, diagonal, n, nrhs, a, lda, b, ldb, info, kOneLetter, kOneLetter, kOneLetter);
+  }
+
+  void trcon(In norm, const char* half, In diagonal, In n, T* a, In lda, Real* rcond, void* work, void* more,
+             Out info) const {
+    if (refuses_triangle(*half, array(a, n, n, lda)))
+      return *rcond = std::numeric_limits<Real>::quiet_NaN(), report(real, info, -5);
+    real(norm, half, diagonal, n, a, lda, rcond, work, more, info, kOneLetter, kOneLetter, kOneLetter);
+  }
+
+  // LAPACK would compute NaNs from marks, and report success. Only the triangle's own corner counts, since
+  // the other half of a workspace may have old marks.
+  bool refuses_triangle(char half, const farsolve_array& a) const {
+    if (a.rows < 2 || !is_legal(a)) return false;
+    T* const corner = static_cast<T*>(a.data) + (a.rows - 1) * (is_one_of(half, "Uu") ? a.col_stride : 1);
+    return Marks::begin(farsolve_vector(kType, corner, 1)) && (say(real.name, kNoFactors), true);
   }
 
   farsolve_array array(T* numbers, In rows, In cols, In leading) const {
@@ -226,6 +272,17 @@ struct Routines {
   }                                                                                                          \
   void p##getri_(In n, T* a, In lda, In ipiv, void* work, In lwork, Out info) {                              \
     FARSOLVE_CALL(p, T, type, getri, ipiv, n, lda, lwork)(n, a, lda, ipiv, work, lwork, info);               \
+  }                                                                                                          \
+  void p##trtri_(const char* uplo, In diag, In n, T* a, In lda, Out info) {                                  \
+    FARSOLVE_CALL(p, T, type, trtri, nullptr, n, lda)(uplo, diag, n, a, lda, info);                          \
+  }                                                                                                          \
+  void p##trtrs_(const char* uplo, In trans, In diag, In n, In nrhs, T* a, In lda, T* b, In ldb, Out info) { \
+    FARSOLVE_CALL(p, T, type, trtrs, nullptr, n, nrhs, lda, ldb)                                             \
+    (uplo, trans, diag, n, nrhs, a, lda, b, ldb, info);                                                      \
+  }                                                                                                          \
+  void p##trcon_(In norm, const char* uplo, In diag, In n, T* a, In lda, Real* rcond, void* work,            \
+                 void* more, Out info) {                                                                     \
+    FARSOLVE_CALL(p, T, type, trcon, nullptr, n, lda)(norm, uplo, diag, n, a, lda, rcond, work, more, info); \
   }                                                                                                          \
   void p##gesvx_(In fact, In trans, In n, In nrhs, Out a, In lda, Out af, In ldaf, Out ipiv, Out equed,      \
                  Out r, Out c, Out b, In ldb, Out x, In ldx, Out rcond, Out ferr, Out berr, Out work,        \

@@ -100,8 +100,7 @@ def test_a_failure_leaves_a_as_it_was_and_nothing_takes_that_for_factors(cluster
 def test_no_refusal_passes_for_a_determinant_or_for_a_drivers_success(cluster: Cluster,
                                                                       scratch: Path) -> None:
     run_python(scratch, """
-        with pytest.raises(ValueError):
-            sl.det(np.eye(200) - np.triu(np.ones((200, 200)), 1))
+        assert sl.det(np.eye(200) - np.triu(np.ones((200, 200)), 1)) == 1
         *_, found, rcond, _, _, info = sl.lapack.dgesvx(a, a @ x)
         assert info == 0 and np.allclose(found.ravel(), x) and rcond > 1e-3
         assert sl.lapack.dgesvx(a, np.c_[x * np.inf, x])[-1] < 0

@@ -40,8 +40,8 @@ program lapack
   call expect(info == -8, "a bad LDB")
   call GETRF(n, n, whole, n - 1, pivots, info)
   call expect(info == -4, "a bad LDA")
-  call GETRI(n, copy, n, pivots, work, size(work), info)
-  call expect(info == -2, "getri")
+  call GETRI(5, copy, n, pivots, work, size(work), info)
+  call expect(info == -2, "getri of a part")
   call GETRS("N", 5, 2, copy, n, pivots, b, ldb, info)
   call expect(info == -4 .and. is_nan(b(5, 2)) .and. .not. is_nan(b(6, 2)), "a part")
   copy(n, 7) = 1
