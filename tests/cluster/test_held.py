@@ -204,3 +204,9 @@ def test_c_factors_the_shares_of_several_senders_and_then_a_patch() -> None:
     patched.lu_solve(ord("T"), b, x)
     assert_as_scipy(x, a, b, 1)
     patched.close()
+
+
+def test_the_report_of_a_factorisation_claims_no_forward_error() -> None:
+    with farsolve.lu_factor(numbers(N, N)) as lu:
+        assert "forward error         not measured" in lu.job.report()
+    assert "forward error         about" in str(farsolve.submit(numbers(N, N), numbers(N)).wait())

@@ -148,7 +148,8 @@ class Status:
     def _accuracy(self) -> list[tuple[str, str]]:
         return [("backward error", f"{_measure(self.backward_error)} normwise, "
                                    f"{_measure(self.componentwise_error)} componentwise"),
-                ("forward error", f"about {_measure(self.forward_error_estimate)}"),
+                ("forward error", "not measured, since this job has no load"
+                 if self.forward_error_estimate == 0 else f"about {_measure(self.forward_error_estimate)}"),
                 ("entries need", f"{self.digits_needed} digits" if self.digits_needed else ""),
                 ("condition", f"{_measure(self.condition_estimate)} after scaling"),
                 ("growth", _measure(self.growth)),
