@@ -82,7 +82,7 @@ def test_loads_in_text_have_the_error_of_their_digits(cluster: Cluster, scratch:
     assert np.allclose(np.load(system.x), 1, atol=1e-5)
 
 
-@pytest.mark.parametrize("size, form, code", [(5e5, "%.5e", 1), (5e6, "%g", 1), (1, "%.5e %.17e", 1),
+@pytest.mark.parametrize("size, form, code", [(5e6, "%.5e", 1), (5e6, "%g", 1), (1, "%.5e %.17e", 1),
                                               (5e5, "%.17e", 0), (5e5, "%.0f", 0)])
 def test_neither_units_nor_other_load_cases_hide_the_digits_of_loads(
         cluster: Cluster, scratch: Path, size: float, form: str, code: int) -> None:

@@ -6,7 +6,6 @@
 #include <cmath>
 #include <vector>
 
-#include "client/formats/digits.hpp"
 #include "client/formats/flat_array.hpp"
 #include "client/formats/scratch.hpp"
 #include "client/formats/sparse_rows.hpp"
@@ -149,7 +148,7 @@ Header read_header(Words& words, const ByteSource& file) {
 // The entries as they are listed. The format has one on each line, column after column. With several on a
 // line, the writer may as well have meant rows.
 std::shared_ptr<const Scratch> read_entries(const ByteSource& file, const Header& header, Words& words,
-                                            const ArrayName& name, Digits& digits) {
+                                            const ArrayName& name) {
   // Each entry takes two characters at least, and a skew-symmetric file lists only those below the diagonal.
   if (header.rows - 1 > file.size() / header.cols || header.cols > file.size())
     refuse(file, "is truncated: {} bytes cannot hold {} x {} entries", file.size(), header.rows, header.cols);
@@ -167,7 +166,6 @@ std::shared_ptr<const Scratch> read_entries(const ByteSource& file, const Header
                        fmt::format("the entries that share line {} are of one row", line),
                        "they are of one column");
     }
-    digits.add(numbers);
     entries->write(done, bytes_of(numbers));
   }
   if (name.by_columns == false && !shares_lines) refuse(file, "states its own order; leave out order=");
@@ -184,13 +182,11 @@ std::unique_ptr<RowSource> read_sparse(const ByteSource& file, const Header& hea
   };
   std::vector<SparseRows::Entry> entries;
   bool has_side[2] = {};
-  Digits digits;
   for (Index left = words.next_integer(); left > 0; --left) {
     SparseRows::Entry entry{
         next_place(header.rows), next_place(header.cols), {words.next_real(header.integers)}};
     if (header.dtype == pb::COMPLEX128) entry.value[1] = words.next_real(false);
     entries.push_back(entry);
-    if (!header.integers) digits.add(entry.value);
     if (header.symmetry == Symmetry::general || entry.row == entry.col) continue;
     has_side[entry.row < entry.col] = true;
     if (has_side[0] && has_side[1])
@@ -198,15 +194,13 @@ std::unique_ptr<RowSource> read_sparse(const ByteSource& file, const Header& hea
     const auto signs = header.mirror_signs();
     entries.push_back({entry.col, entry.row, {signs[0] * entry.value[0], signs[1] * entry.value[1]}});
   }
-  return std::make_unique<SparseRows>(header.rows, header.cols, header.dtype, std::move(entries),
-                                      digits.rounding_of_loads());
+  return std::make_unique<SparseRows>(header.rows, header.cols, header.dtype, std::move(entries));
 }
 
 class MatrixMarketArray final : public StoredArray {
  public:
-  MatrixMarketArray(const Header& header, std::shared_ptr<const Scratch> entries, double rounding)
-      : StoredArray({entries->name(), header.rows, header.cols, false, header.dtype, true, kColumnGrain, 1,
-                     rounding}),
+  MatrixMarketArray(const Header& header, std::shared_ptr<const Scratch> entries)
+      : StoredArray({entries->name(), header.rows, header.cols, false, header.dtype, true, kColumnGrain, 1}),
         header_(header),
         width_(numbers_per_entry(header.dtype)),
         entries_(std::move(entries)) {}
@@ -248,21 +242,13 @@ class MatrixMarketArray final : public StoredArray {
 };
 
 std::unique_ptr<RowSource> read_array(const ByteSource& file, const Header& header, Words& words,
-                                      const ArrayName& name, Wanted wanted) {
+                                      const ArrayName& name) {
   if (name.by_columns == false && header.symmetry != Symmetry::general)
     refuse(file, "lists a triangle, which is read only column after column");
-  Digits digits;
-  if (wanted != Wanted::matrix) {
-    digits.note_exponents(file);
-    digits.tell_apart(header.cols,
-                      (name.by_columns == false ? 1 : header.rows) * numbers_per_entry(header.dtype));
-  }
-  const auto entries = read_entries(file, header, words, name, digits);
-  Encoding encoding = Encoding::named(name_of(header.dtype)).value();
-  if (!header.integers)
-    encoding.rounding = wanted == Wanted::matrix ? digits.rounding() : digits.rounding_of_loads();
+  const auto entries = read_entries(file, header, words, name);
+  const Encoding encoding = Encoding::named(name_of(header.dtype)).value();
   if (name.by_columns == false) return open_flat(entries, {encoding, {header.rows, header.cols}});
-  return rows_of(std::make_unique<MatrixMarketArray>(header, entries, encoding.rounding));
+  return rows_of(std::make_unique<MatrixMarketArray>(header, entries));
 }
 
 }  // namespace
@@ -281,7 +267,7 @@ std::unique_ptr<RowSource> open_matrix_market(const ByteSource& file, const Arra
            "save scipy.io.mmread(file).toarray()");
   }
   auto rows =
-      header.is_sparse ? read_sparse(file, header, words) : read_array(file, header, words, name, wanted);
+      header.is_sparse ? read_sparse(file, header, words) : read_array(file, header, words, name);
   if (!words.next().empty()) words.reject("comes after the last entry");
   return rows;
 }

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "client/formats/cells.hpp"
-#include "client/formats/digits.hpp"
 #include "client/formats/flat_array.hpp"
 #include "client/formats/records.hpp"
 #include "client/formats/scratch.hpp"
@@ -486,14 +485,7 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
   const auto scratch = std::make_shared<Scratch>(file.name(), entries * array.encoding.entry_size());
   std::vector<double> numbers;
   Bytes written = 0;
-  Digits digits;
-  if (wanted != Wanted::matrix) {
-    digits.note_exponents(file);
-    digits.tell_apart(entries / std::max<Index>(1, array.shape[0]),
-                      (array.by_columns ? array.shape[0] : 1) * (is_complex ? 2 : 1));
-  }
   const auto flush = [&] {
-    digits.add(numbers);
     scratch->write(written, bytes_of(numbers));
     written += std::ssize(numbers) * kNumberBytes;
     numbers.clear();
@@ -510,7 +502,6 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
   if (!reading.agrees_with(table)) refuse_as_changed(file.name());
   reading.check_no_finer_split_is_plausible();
   reading.check_last_number_is_whole();
-  array.encoding.rounding = wanted == Wanted::matrix ? digits.rounding() : digits.rounding_of_loads();
   return open_flat(scratch, array);
 }
 

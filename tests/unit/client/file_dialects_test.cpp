@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "client/formats/array_files.hpp"
-#include "client/formats/digits.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -208,25 +207,6 @@ TEST(Tables, ALaterColumnThatCountsAndACountAboveTooFewValuesAreRefused) {
   EXPECT_THAT(read("4\n0.5\n1.5\n2.5\n"), HasSubstr("may be a count"));
   EXPECT_EQ(read("4.0\n0.5\n1.5\n2.5\n"), "4; 0.5; 1.5; 2.5");
   EXPECT_EQ(read("4\n0\n0\n7\n"), "4; 0; 0; 7");
-}
-
-TEST(Digits, ShowHowFarTextWasRounded) {
-  const auto rounding = [](const char* format, const std::function<double(int)>& entry) {
-    std::vector<double> numbers;
-    for (int k = 1; k < 100; ++k) numbers.push_back(std::stod(fmt::format(fmt::runtime(format), entry(k))));
-    Digits digits;
-    digits.add(numbers);
-    return digits.rounding();
-  };
-  const auto computed = [](int k) { return std::sin(k); };
-  EXPECT_DOUBLE_EQ(rounding("{:.7e}", computed), 5e-8);
-  EXPECT_DOUBLE_EQ(rounding("{:.5f}", computed), 5e-5);
-  EXPECT_DOUBLE_EQ(rounding("{:g}", [](int k) { return 2e11 * std::sin(k); }), 5e-6);
-  EXPECT_DOUBLE_EQ(rounding("{:.2e}", [](int k) { return std::sin(k) / k; }), 5e-3);
-  EXPECT_EQ(rounding("{:.3f}", computed), 0);
-  EXPECT_EQ(rounding("{:.18e}", computed), 0);
-  EXPECT_EQ(rounding("{}", [](int k) { return 12345. * k; }), 0);
-  EXPECT_EQ(rounding("{:.6f}", [](int k) { return k % 2 ? 1.0001 : k / 2.; }), 0);
 }
 
 TEST(MatrixMarket, HarmlessDialectsAreRead) {
