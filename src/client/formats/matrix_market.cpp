@@ -266,8 +266,7 @@ std::unique_ptr<RowSource> open_matrix_market(const ByteSource& file, const Arra
            "is a sparse Matrix Market file, and farsolve solves dense systems; use a sparse solver, or "
            "save scipy.io.mmread(file).toarray()");
   }
-  auto rows =
-      header.is_sparse ? read_sparse(file, header, words) : read_array(file, header, words, name);
+  auto rows = header.is_sparse ? read_sparse(file, header, words) : read_array(file, header, words, name);
   if (!words.next().empty()) words.reject("comes after the last entry");
   return rows;
 }

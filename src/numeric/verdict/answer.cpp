@@ -163,7 +163,7 @@ class Search {
     if (solved()) judge_each_by_its_errors(candidates);
     if (solved() && first) judge_rounded_body(weakest());
     if (solved() && system_.entry_errors.scrutiny != Scrutiny::none) judge_faint_lines(first);
-    if (solved()) answer_.digits_needed = digits_needed<E>(system_, inverse_, candidates, batch);
+    if (solved()) answer_.digits_needed = digits_needed<E>(tools_, inverse_, candidates, batch);
     if (solved()) deliver(columns, candidates);
     for (const Candidate<E>& candidate : candidates) {
       if (solved() && candidate.errors.size >= kSuspectSize) warn_of_huge_x(candidate);

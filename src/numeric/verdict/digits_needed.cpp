@@ -4,7 +4,9 @@
 namespace farsolve::numeric {
 namespace {
 
-constexpr int kAllDigits = 17, kMostExcess = 3;
+constexpr int kAllDigits = 17;
+// Beyond this, rough factors may know nothing of the softest motion.
+constexpr int kPlainlySolved = 10;
 constexpr double kOverOneRow = 2;  // another may feel g more than the one that is picked
 
 // A print with d digits has errors of 5·10⁻ᵈ.
@@ -52,23 +54,20 @@ std::vector<double> felt_most(const RemoteSystem<E>& system, const Matrix<double
 }  // namespace
 
 template <Entry E>
-int digits_needed(const RemoteSystem<E>& system, const InverseNorms& inverse,
+int digits_needed(const Tools<E>& tools, const InverseNorms& inverse,
                   std::span<const Candidate<E>> candidates, std::span<const Refinement<E>> refinements) {
   const auto bound_of = [&](Index k) {
     return digits_for(inverse.scaled * candidates[k].errors.largest_terms / size_of(candidates, k));
   };
-  int digits = 0;
+  int digits = 0, highest = 0;
   std::vector<Index> open;
   for (Index k = 0; k < std::ssize(candidates); ++k) {
-    const int bound = bound_of(k);
-    if (bound > kUsualDigits && bound <= kUsualDigits + kMostExcess) {
-      open.push_back(k);
-    } else {
-      digits = std::max(digits, bound);
-    }
+    highest = std::max(highest, bound_of(k));
+    bound_of(k) > kUsualDigits ? open.push_back(k) : void(digits = std::max(digits, bound_of(k)));
   }
-  if (open.empty() || digits > kUsualDigits) return digits;
+  if (open.empty()) return digits;
 
+  const RemoteSystem<E> system = highest > kPlainlySolved ? tools.corrector.sharpened() : tools.system;
   const Matrix<double> g(system.n(), std::ssize(open));
   system.compute([&] {
     for (Index k = 0; k < g.cols; ++k) {
@@ -82,8 +81,8 @@ int digits_needed(const RemoteSystem<E>& system, const InverseNorms& inverse,
   return digits;
 }
 
-#define INSTANTIATE(E)                                                                                   \
-  template int digits_needed(const RemoteSystem<E>&, const InverseNorms&, std::span<const Candidate<E>>, \
+#define INSTANTIATE(E)                                                                            \
+  template int digits_needed(const Tools<E>&, const InverseNorms&, std::span<const Candidate<E>>, \
                              std::span<const Refinement<E>>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

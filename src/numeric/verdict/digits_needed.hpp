@@ -9,10 +9,10 @@ inline constexpr int kUsualDigits = 7;
 
 // With so many digits in each entry of A and b, rounding cannot change x by a tenth. Each unknown is weighed
 // by its effect on the equations, so the figure is the same in any units.
-// It is a bound from the norms, which may be two digits too high. Where that could cause a warning, two
-// solves sharpen it. It takes no pass. Each candidate comes from the refinement in its place.
+// It is a bound from the norms, which may be far too high. Where that would cause a warning, two solves
+// sharpen it. Each candidate comes from the refinement in its place.
 template <Entry E>
-int digits_needed(const RemoteSystem<E>& system, const InverseNorms& inverse,
+int digits_needed(const Tools<E>& tools, const InverseNorms& inverse,
                   std::span<const Candidate<E>> candidates, std::span<const Refinement<E>> refinements);
 
 }  // namespace farsolve::numeric

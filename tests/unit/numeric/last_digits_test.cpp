@@ -42,7 +42,8 @@ TEST(DigitsOfEntries, OfMostShowBesideAFewExactOnesButNotBesideTheNoiseOfArithme
   mixed[7] = std::sqrt(2);
   EXPECT_EQ(of_all(mixed), 0);
   EXPECT_DOUBLE_EQ(rounding_of_entries(mixed).of_most, 5e-6);
-  const auto distances = printed("{}", [](int k) { return k * k % 9973 * 0.001; }, 500);
+  const auto distances = printed(
+      "{}", [](int k) { return k * k % 9973 * 0.001; }, 500);
   EXPECT_EQ(rounding_of_entries(distances).of_most, 0);
 }
 
@@ -58,7 +59,9 @@ TEST(DigitsOfLoads, AreNotHiddenByAFewWithAllTheirs) {
   std::vector<double> mixed = printed("{:g}", computed, 50);
   for (const int k : {1, 2, 3}) mixed.push_back(computed(k));
   EXPECT_DOUBLE_EQ(rounding_of_loads(mixed), 5e-6);
-  EXPECT_EQ(rounding_of_loads(printed("{}", [](int k) { return k * k % 997 * 0.001 - 1.234; }, 500)), 0);
+  EXPECT_EQ(rounding_of_loads(printed(
+                "{}", [](int k) { return k * k % 997 * 0.001 - 1.234; }, 500)),
+            0);
 }
 
 TEST(DigitsOfLoads, ThatWereTypedAreExact) {
