@@ -71,6 +71,24 @@ paths:
           description: The estimate, even of a job that does not fit.
           content: {application/json: {schema: {$ref: "#/components/schemas/Estimate"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade:
+    post:
+      summary: Finishes an upgrade, if every node runs the new release. There is no way back. For admins.
+      parameters:
+        - {name: except, in: query, description: "Nodes that may be down, separated by commas.", schema: {type: string}}
+      responses:
+        "200":
+          description: Whether it is finished. It can be repeated.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [finished, reason, active_format]
+                properties:
+                  finished: {type: boolean}
+                  reason: {type: string, description: Why not yet.}
+                  active_format: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/doctor:
     get:
       summary: Measures links, disks and kernels, and says what is wrong. Takes ten seconds or more.
@@ -846,6 +864,8 @@ components:
       properties:
         healthy: {type: boolean, description: No finding is a problem.}
         thorough: {type: boolean, description: Speeds were measured.}
+        releases: {type: object, description: The names of the nodes that run each release., additionalProperties: {type: array, items: {type: string}}}
+        active_format: {type: integer, nullable: true, description: The data format that the cluster writes.}
         findings:
           type: array
           items:
@@ -1387,6 +1407,7 @@ components:
         quorum: {type: boolean}
         recovering: {type: boolean, description: "The voters have started anew, and the workers have yet to restore the jobs."}
         reason: {type: string, description: Why no jobs run.}
+        active_format: {type: integer, description: The data format that the cluster writes. Missing until this worker has joined.}
         coordinator: {type: string}
         links:
           type: array
@@ -1430,6 +1451,8 @@ components:
               live: {type: boolean, description: False also for a worker that is still joining.}
               state: {type: string, enum: [live, joining, down, draining, drained]}
               draining: {type: boolean}
+              release: {type: string, description: As the node last said. Missing if that is not known.}
+              newest_format: {type: integer, description: The newest data format that this release knows.}
               drain_waits_for: {type: string, description: Why a worker in the state `draining` is not drained yet.}
               address: {type: string}
               threads: {type: integer}

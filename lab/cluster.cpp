@@ -181,7 +181,8 @@ void Cluster::start(Node& node) {
   create_directories(node.config.data_dir);
   std::optional<Visit> site;
   if (wan_) site.emplace(wan_->network_namespace(site_number(node.config.site)));
-  Words command{program_, "node", "--config", node_config_file(folder_, name)};
+  Words command{node.program.empty() ? program_.string() : node.program, "node", "--config",
+                node_config_file(folder_, name)};
   if (!node.environment.empty()) {
     command.insert(command.begin(), node.environment.begin(), node.environment.end());
     command.insert(command.begin(), "env");
@@ -239,10 +240,11 @@ void Cluster::await_each(const Words& names, bool (*is_done)(const ProcessGroup&
     std::this_thread::sleep_for(Seconds(0.001));
 }
 
-void Cluster::restart(const Words& names, const Words& environment) {
+void Cluster::restart(const Words& names, const Words& environment, const std::string& program) {
   kill(names);
   for (Node* node : find(names)) {
     if (!environment.empty()) node->environment = environment;
+    if (!program.empty()) node->program = program;
     if (!node->processes) start(*node);
   }
 }

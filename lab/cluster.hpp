@@ -54,7 +54,7 @@ class Cluster {
   void stop(const Words& names);
   void pause(const Words& names);
   void kill(const Words& names);
-  void restart(const Words& names, const Words& environment);
+  void restart(const Words& names, const Words& environment, const std::string& program);
   void wipe(const Words& names);
   void signal(const Words& names, int number);
   std::string add_worker(int site);
@@ -66,7 +66,8 @@ class Cluster {
   struct Node {
     NodeConfig config;
     std::vector<int> cores;
-    Words environment;  // NAME=VALUE, beside the keeper's
+    Words environment;    // NAME=VALUE, beside the keeper's
+    std::string program;  // empty for the keeper's own
     std::unique_ptr<MemoryCap> memory_cap;
     std::unique_ptr<ProcessGroup> processes;
   };

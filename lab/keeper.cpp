@@ -74,7 +74,8 @@ class Keeper {
     const Words names = request.value("names", Words());
     if (verb == "stop") return cluster_->stop(names);
     if (verb == "kill") return cluster_->kill(names);
-    if (verb == "restart") return cluster_->restart(names, request.value("environment", Words()));
+    if (verb == "restart")
+      return cluster_->restart(names, request.value("environment", Words()), request.value("program", ""));
     if (verb == "wipe") return cluster_->wipe(names);
     if (verb == "pause") return cluster_->pause(names);
     if (verb == "resume") return cluster_->signal(names, SIGCONT);

@@ -35,6 +35,16 @@ if(NOT SANITIZE)
   add_dependencies(sandbox_test wayward_model models)
 endif()
 
+# The next release, for the tests of upgrades: the same objects, and two more.
+if(NOT SANITIZE)
+  set(encode _ZN8farsolve7control6encodeB5cxx11ERKN6google8protobuf7MessageEl)
+  add_executable(farsolve-next $<TARGET_OBJECTS:farsolve> next_release/release.cpp next_release/new_field.cpp)
+  target_compile_definitions(farsolve-next PRIVATE ENCODE="${encode}")
+  target_link_libraries(farsolve-next PRIVATE node client lab CLI11::CLI11)
+  target_link_options(farsolve-next PRIVATE LINKER:--wrap=${encode})
+  add_dependencies(farsolve-next farsolve)
+endif()
+
 # The check that every build makes of the layers, on a file that uses more than it is allowed here.
 add_test(NAME forbidden_include
          COMMAND ${CMAKE_COMMAND} -DROOT=${PROJECT_SOURCE_DIR} -DFILES=src/store/store.hpp -DALLOWED=src/store

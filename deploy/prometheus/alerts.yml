@@ -123,6 +123,14 @@ groups:
           summary: A node's certificate expires in {{ $value | humanizeDuration }}, and the others will then refuse it.
           runbook: docs/runbook.md#farsolvecertificateexpires
 
+      - alert: FarsolveReleasesDiffer
+        expr: count(count by (release) (farsolve_build_info)) > 1
+        for: 24h
+        labels: {severity: ticket}
+        annotations:
+          summary: The nodes have run {{ $value }} different releases for a day.
+          runbook: docs/runbook.md#farsolvereleasesdiffer
+
       - alert: FarsolveJobStalled
         expr: min(farsolve_longest_stall_seconds) > 15 * 60
         for: 5m  # a job that an outage has paused needs some to resume

@@ -42,17 +42,9 @@ void show_cluster(Invocation& invocation, const Options&) {
 
 void may_stop(Invocation& invocation, const Options& options) {
   const std::string names = fmt::to_string(fmt::join(options.nodes, ","));
-  const auto cluster = connect(invocation);
-  std::string told;
-  for (;; std::this_thread::sleep_for(Seconds(0.25))) {
-    const auto verdict = cluster->call({"GET", "/v1/may-stop?nodes=" + client::escape(names)});
-    if (!verdict && verdict.error().code != Code::unavailable) throw Failure(verdict.error());
-    if (verdict && verdict->at("may_stop"))
-      return print_outcome(invocation, verdict.value(), names + " may stop now\n");
-    const std::string reason = verdict ? verdict->at("reason").get<std::string>() : verdict.error().message;
-    if (!options.wait) throw Failure(error(Code::unavailable, "not yet: {}", reason));
-    if (std::exchange(told, reason) != reason) remark("waiting: " + reason + "\n");
-  }
+  const client::Request question{"GET", "/v1/may-stop?nodes=" + client::escape(names)};
+  print_outcome(invocation, ask_until(invocation, question, "may_stop", options.wait),
+                names + " may stop now\n");
 }
 
 void change_worker(const Invocation& invocation, const Options& options, const client::Request& request) {

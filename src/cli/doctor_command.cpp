@@ -31,8 +31,17 @@ std::string readings_report(const Json& outcome) {
   return report;
 }
 
+std::string releases_report(const Json& outcome) {
+  std::string report = "releases\n";
+  const Json releases = outcome.value("releases", Json::object()),
+             active = outcome.value("active_format", Json());
+  for (const auto& [release, nodes] : releases.items())
+    report += line(release, fmt::format("{} node{}", nodes.size(), nodes.size() == 1 ? "" : "s"));
+  return report + line("data format", active.is_null() ? "" : active.dump());
+}
+
 std::string doctor_report(const Json& outcome) {
-  std::string report = readings_report(outcome);
+  std::string report = readings_report(outcome) + releases_report(outcome);
   for (const Json& finding : outcome.at("findings")) {
     report += fmt::format("\n{}: {}\n  {}\n", finding.at("severity") == "problem" ? "PROBLEM" : "warning",
                           finding.at("what").get<std::string>(), finding.at("advice").get<std::string>());

@@ -15,6 +15,7 @@ struct Options {
   std::string folder;
   lab::Words names;
   lab::Words environment;
+  std::string program;
   std::string site;
   int sites = 4;
   int workers = 16;
@@ -108,15 +109,19 @@ class LocalCommand {
   }
 
   Json ask(const std::string& verb) const {
-    return lab::ask_keeper(options_.folder, {{"verb", verb},
-                                             {"names", options_.names},
-                                             {"environment", options_.environment},
-                                             {"site", options_.site},
-                                             {"one_way", options_.one_way},
-                                             {"keep_clients", options_.keep_clients},
-                                             {"disk", if_given(options_.disk)},
-                                             {"flap", if_given(options_.flap)},
-                                             {"changes", shape_changes(options_)}})
+    return lab::ask_keeper(
+               options_.folder,
+               {{"verb", verb},
+                {"names", options_.names},
+                {"environment", options_.environment},
+                {"program",
+                 options_.program.empty() ? "" : std::filesystem::absolute(options_.program).string()},
+                {"site", options_.site},
+                {"one_way", options_.one_way},
+                {"keep_clients", options_.keep_clients},
+                {"disk", if_given(options_.disk)},
+                {"flap", if_given(options_.flap)},
+                {"changes", shape_changes(options_)}})
         .value();
   }
 
@@ -201,6 +206,10 @@ class LocalCommand {
     local_.get_subcommand("restart")
         ->add_option("--env", options_.environment, "NAME=VALUE for these nodes, until another --env")
         ->allow_extra_args(false);
+    local_.get_subcommand("restart")
+        ->add_option("--program", options_.program,
+                     "Another release's farsolve for these nodes, until another --program")
+        ->check(CLI::ExistingFile);
   }
 
   void add_link_faults() {

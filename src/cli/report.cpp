@@ -123,8 +123,8 @@ std::string troubles_report(const Json& cluster) {
 }
 
 std::string node_summary(const Json& node) {
-  std::string summary = fmt::format("  {:<16}{:<12}{:<8}{:<10}", text(node, "name"), text(node, "site"),
-                                    text(node, "role"), text(node, "state"));
+  std::string summary = fmt::format("  {:<16}{:<12}{:<8}{:<10}{:<9}", text(node, "name"), text(node, "site"),
+                                    text(node, "role"), text(node, "state"), text(node, "release"));
   if (node.contains("disk_free_bytes")) {
     summary += fmt::format("{} of memory, {} of disk free", format_bytes(number_in(node, "memory_bytes")),
                            format_bytes(number_in(node, "disk_free_bytes")));
@@ -234,6 +234,7 @@ std::string cluster_report(const Json& cluster) {
                        line("quorum", cluster.at("quorum") ? "yes" : "no") +
                        line("reason", text(cluster, "reason")) +
                        line("coordinator", text(cluster, "coordinator")) +
+                       line("data format", text(cluster, "active_format")) +
                        line("protection", text(cluster.at("protection"), "summary")) +
                        line("disk", fmt::format("{} free of {}", format_bytes(number_in(disk, "free_bytes")),
                                                 format_bytes(number_in(disk, "total_bytes"))));

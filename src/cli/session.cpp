@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "cli/report.hpp"
 #include "client/jobs.hpp"
 
@@ -113,6 +115,18 @@ void report_ending(Invocation& invocation, const Json& job) {
   remark(fmt::format("farsolve: job {} {}: {}\n", job.at("id").get<std::string>(),
                      job.at("state") == "failed" ? "failed" : "was cancelled",
                      job.at("reason").get<std::string>()));
+}
+
+Json ask_until(const Invocation& invocation, const client::Request& request, const char* key, bool waits) {
+  const auto cluster = connect(invocation);
+  for (std::string told;; std::this_thread::sleep_for(Seconds(0.25))) {
+    const auto verdict = cluster->call(request);
+    if (!verdict && verdict.error().code != Code::unavailable) throw Failure(verdict.error());
+    if (verdict && verdict->at(key)) return verdict.value();
+    const std::string reason = verdict ? verdict->at("reason").get<std::string>() : verdict.error().message;
+    if (!waits) throw Failure(error(Code::unavailable, "not yet: {}", reason));
+    if (std::exchange(told, reason) != reason) remark("waiting: " + reason + "\n");
+  }
 }
 
 }  // namespace farsolve::cli

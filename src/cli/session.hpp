@@ -26,4 +26,8 @@ Status write_result(client::Failover& cluster, const Json& job, client::ArrayWri
 // Prints the job. Unless it is solved, the command exits with 1.
 void report_ending(Invocation& invocation, const Json& job);
 
+// Returns a reply in which `key` is true. Of any other it shows the "reason", and fails with unavailable, or
+// asks again if it `waits`.
+Json ask_until(const Invocation& invocation, const client::Request& request, const char* key, bool waits);
+
 }  // namespace farsolve::cli

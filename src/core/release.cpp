@@ -3,6 +3,6 @@
 namespace farsolve {
 
 const std::string_view kRelease = FARSOLVE_VERSION;
-const Index kDataFormat = 4;
+const Index kDataFormat = 5;
 
 }  // namespace farsolve

@@ -63,6 +63,7 @@ std::string name_of(const std::pair<const std::string, Figure>& named) {
   return named.first;
 }
 std::string name_of(const control::VoterStatus& voter) { return voter.name; }
+std::string name_of(const NodeRelease& node) { return node.name; }
 std::string name_of(const std::string& id) { return id; }
 
 class Diagnosis {
@@ -76,7 +77,8 @@ class Diagnosis {
     check_kernels();
     check_disks();
     check_networks();
-    check_upkeep();
+    check_clocks();
+    check_releases();
     check_certificates();
     std::ranges::stable_sort(findings, {}, &Finding::severity);
   }
@@ -289,17 +291,40 @@ class Diagnosis {
             });
   }
 
-  void check_upkeep() {
+  void check_clocks() {
     workers(problem, "clocks", "Clocks are off the others'",
             "Run NTP on every machine. Jobs are safe, but logs and certificates go by these clocks.",
             [&](const Worker& w) {
               const double skew_s = w.clock_offset_s - norms_.clock_offset_s;
               return when(std::abs(skew_s) > kMostSkewS + w.clock_doubt_s, "{:+.1f} s", skew_s);
             });
-    const std::string usual = commonest(found_, &wire::Facts::version);
-    workers(warning, "versions", "Workers run another version than " + usual,
-            "Finish the upgrade, as docs/runbook.md describes.",
-            [&](const Worker& w) { return when(w.facts->version() != usual, "{}", w.facts->version()); });
+  }
+
+  void check_releases() {
+    std::map<std::string, Index> counts;
+    for (const NodeRelease& node : found_.releases) counts[node.release] += !node.release.empty();
+    if (counts.empty()) return;
+    const std::string usual =
+        std::ranges::max_element(counts, {}, [](auto& each) { return each.second; })->first;
+    look_at(found_.releases,
+            {warning,
+             "versions",
+             {},
+             "Nodes run another release than " + usual,
+             "Upgrade the others, or go back on these. See docs/upgrading.md."},
+            [&](const NodeRelease& node) {
+              return when(!node.release.empty() && node.release != usual, "{}", node.release);
+            });
+    const Index newest = newest_format_among(found_.releases);
+    if (found_.active_format == 0 || found_.active_format >= newest) return;
+    findings.push_back(
+        {warning,
+         "upgrade",
+         {},
+         fmt::format("An upgrade to data format {} is not finished, so the cluster writes format {}", newest,
+                     found_.active_format),
+         "Once every node runs the new release, and you will not go back, run `farsolve upgrade "
+         "finish`. Until then, a node that seems down may run a release that cannot join."});
   }
 
   void check_certificates() {

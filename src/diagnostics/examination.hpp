@@ -6,6 +6,7 @@
 
 #include "control/membership/membership.hpp"
 #include "control/voter/voter_certificates.hpp"
+#include "diagnostics/releases.hpp"
 #include "farsolve/diagnostics.pb.h"
 #include "job/protocol/services.hpp"
 
@@ -39,6 +40,8 @@ struct Examination {
   control::VoterExpiries voter_expiries = {};
   double unix_time_s = 0;
   std::vector<std::string> renamed_jobs = {};  // by an import
+  std::vector<NodeRelease> releases = {};
+  Index active_format = 0;  // or unknown
 };
 
 // Each worker talks to a few others, and a bounded number are busy at once. Unless it is `thorough`, it costs

@@ -1,17 +1,17 @@
 #pragma once
 
+#include "core/release.hpp"
 #include "net/frame.hpp"
 
 namespace farsolve::net {
 
 // Two nodes work together if each one's version is no older than the other's oldest.
 //
-// A release that adds a message or a field raises `current`, and copes with peers that ignore it. One that
-// can no longer cope raises `oldest` too. If that passes the version of the release before, the cluster
-// cannot be upgraded one node at a time: see docs/runbook.md.
+// A version is a data format. From 5 on, a release works with the one before, until the upgrade is finished:
+// the format of a node's folder counts as its oldest too. See docs/contributing.md.
 struct ProtocolVersion {
-  std::uint32_t current = 4;
-  std::uint32_t oldest = 4;
+  std::uint32_t current = kDataFormat;
+  std::uint32_t oldest = std::max<Index>(5, kDataFormat - 1);
 };
 
 // The only byte that a receiver ever sends.

@@ -72,3 +72,15 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="FarsolveNoWorkerToSpare"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'farsolve_build_info{node="worker1", release="0.5.0"}', values: 1+0x1600}
+      - {series: 'farsolve_build_info{node="worker2", release="0.5.0"}', values: 1+0x60 stale}
+      - {series: 'farsolve_build_info{node="worker2", release="0.6.0"}', values: _x61 1+0x1540}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FarsolveReleasesDiffer", alertstate="firing"})
+        eval_time: 1470m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="FarsolveReleasesDiffer", alertstate="firing"})
+        eval_time: 1530m
+        exp_samples: [{labels: '{}', value: 1}]

@@ -102,7 +102,8 @@ def test_metrics_need_a_token_are_well_formed_and_documented_and_name_no_job(
 
     page = wait_until(whole_page, "the cluster's figures")
     subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
-    labels = {"site", "from", "to", "state", "event", "voter", "method", "outcome"}
+    labels = {"site", "from", "to", "state", "event", "voter", "method", "outcome", "release",
+              "newest_format"}
     assert set(re.findall(r'(\w+)="', page)) <= labels
     manual = (ROOT / "docs/reference/metrics.md").read_text()
     assert [name for name in re.findall(r"# TYPE (\w+)", page) if f"`{name}`" not in manual] == []

@@ -40,7 +40,8 @@ def copy_sources(folder: Path) -> Path:
     """pip builds inside them."""
     for name in ("clients", "cmake", "proto", "src"):
         shutil.copytree(ROOT / name, folder / name)
-    shutil.copy(ROOT / "CMakeLists.txt", folder)
+    for name in ("CMakeLists.txt", "pyproject.toml"):
+        shutil.copy(ROOT / name, folder)
     return folder
 
 
@@ -64,12 +65,13 @@ def test_a_wheel_carries_the_library_the_program_and_what_they_need(scratch: Pat
     assert "c" in foreign and foreign <= {"c", "m", "resolv", "stdc++", "gcc_s", "ssl", "crypto", "z"}
 
 
-def test_pip_builds_it_from_a_git_url(scratch: Path) -> None:
+@pytest.mark.parametrize("ending", ["", "#subdirectory=clients/python"])
+def test_pip_builds_it_from_a_git_url(scratch: Path, ending: str) -> None:
     """It is quick, since ccache has the library's objects from the checkout's own build."""
     source = copy_sources(scratch / "source")
     for words in (["init"], ["add", "."], ["commit", "-m", "All"]):
         run("git", "-C", source, "-c", "user.name=test", "-c", "user.email=test@farsolve.example", *words)
-    install_and_solve(f"git+file://{source}#subdirectory=clients/python", scratch)
+    install_and_solve(f"git+file://{source}{ending}", scratch)
 
 
 @pytest.mark.parametrize("hidden, named", [("PATH", "CMake"), ("PKG_CONFIG_LIBDIR", "hdf5-serial")])

@@ -1,4 +1,4 @@
-"""The procedure and the compatibility rule of docs/runbook.md."""
+"""The procedure of docs/runbook.md, and the disks of other releases."""
 
 import json
 import random
@@ -70,9 +70,9 @@ def test_of_two_workers_the_second_may_stop_only_once_the_first_has_its_copies_a
 def test_a_node_leaves_a_later_releases_data_folder_as_it_is(cluster: Cluster, scratch: Path,
                                                              name: str) -> None:
     node = cluster.node(name)
-    assert Path(node.data_dir, "format-4").exists()
+    wait_until(Path(node.data_dir, "format-5").exists, "the marker of a new cluster")
     folder = scratch / "data"
-    files = {folder / "format-5": b"", folder / "voter-state": b"new",
+    files = {folder / "format-6": b"", folder / "voter-state": b"new",
              folder / "store/000000000001-0000000000000001.segment": b"new"}
     for file, contents in files.items():
         file.parent.mkdir(parents=True, exist_ok=True)
@@ -81,15 +81,18 @@ def test_a_node_leaves_a_later_releases_data_folder_as_it_is(cluster: Cluster, s
     config.write_text(Path(node.config).read_text().replace(node.data_dir, str(folder)))
 
     refusal = farsolve("node", config=config)
-    assert refusal.code == 2 and "is in data format 5" in refusal.stderr
+    assert refusal.code == 2 and "is in data format 6" in refusal.stderr
     assert {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()} == files
 
 
 @pytest.mark.wan  # the voters' disks name their addresses
-@pytest.mark.parametrize("release", ["5eb8ff6", "0cc5034", "35cd599", "24f04b1", "6eb1987f"])
+@pytest.mark.parametrize("release", ["5eb8ff6", "0cc5034", "35cd599", "24f04b1", "6eb1987f", "e786603f"])
 def test_nothing_is_lost_from_the_disks_of_an_earlier_release(scratch: Path, release: str) -> None:
     def is_protected() -> bool:
         return cluster.run("may-stop", *cluster.workers()[:3], timeout=20).code == 0
+
+    def markers() -> list[str]:
+        return [marker.name for node in cluster.nodes() for marker in Path(node.data_dir).glob("format-*")]
 
     def has_kept_all() -> None:
         for job, digest in results.items():
@@ -107,7 +110,7 @@ def test_nothing_is_lost_from_the_disks_of_an_earlier_release(scratch: Path, rel
         unfinished = system_of("unfinished", scratch)
         results["admin/unfinished"] = cluster.finish("unfinished", unfinished, timeout=300)["result_sha256"]
         has_kept_all()
-        if release in ("35cd599", "24f04b1", "6eb1987f"):  # only its unfinished load case holds that matrix
+        if release not in ("5eb8ff6", "0cc5034"):  # only its unfinished load case holds that matrix
             cluster.finish("case", system_of("lender", scratch), timeout=300)
         assert cluster.status("unfinished")["matrix"]["stored"]
         cluster.ask("solve", unfinished.b, "-o", unfinished.x, matrix_of="unfinished", keep="1d")
@@ -115,8 +118,9 @@ def test_nothing_is_lost_from_the_disks_of_an_earlier_release(scratch: Path, rel
         assert cluster.submit(unfinished, id="unfinished", panel_width=1)["state"] == "solved"
         assert cluster.run("submit", unfinished.a, unfinished.b, id="solved").code == 4
         assert cluster.run("submit", unfinished.a, unfinished.b, id="deleted").code != 0
-        for node in cluster.nodes():
-            assert [marker.name for marker in Path(node.data_dir).glob("format-*")] == ["format-4"]
+        assert markers() == ["format-4"] * len(cluster.nodes())
+        cluster.ask("upgrade", "finish", wait=True, timeout=120)
+        assert markers() == ["format-5"] * len(cluster.nodes())
 
         wait_until(is_protected, "the old blocks to be counted", timeout_s=120, every_s=0.5)
         cluster.wipe(*cluster.workers()[:3])

@@ -10,6 +10,7 @@
 #include "core/api/job_id.hpp"
 #include "core/api/token.hpp"
 #include "core/probe.hpp"
+#include "core/unknown_fields.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -278,7 +279,7 @@ Names Accounts::restore(const Inheritance& inheritance) {
   if (!inheritance.imports.empty())
     removed.insert(latest.former_names().begin(), latest.former_names().end());
   std::erase_if(removed, [&](const std::string& name) { return complete_removal(latest, name); });
-  latest.DiscardUnknownFields();
+  drop_stamps(latest);
   latest.set_version(
       std::max(latest.version() + 1, number_of(inheritance.generation) * kVersionsPerGeneration));
   inheritance.etcd

@@ -50,15 +50,12 @@ bool is_damaged(const Entry& entry) {
   const std::string_view value = entry.value;
   const std::size_t head = stamped(kChecksumTag).size();
   if (value.size() < head + sizeof(std::uint64_t)) return false;
-  const Index stamp = format_of_record(value);
   for (Index format = kPlainFormat; format <= kDataFormat; ++format) {
     const bool holds = checksum_field(value.substr(head + sizeof(std::uint64_t)), format)
                            .ends_with(value.substr(head, sizeof(std::uint64_t)));
-    if (holds)
-      return !value.starts_with(
-          stamped(kChecksumTag, format == kPlainFormat ? std::min(stamp, format) : format));
+    if (holds) return !value.starts_with(stamped(kChecksumTag, format));
   }
-  return has_known_checksum(value) && value.starts_with(stamped(kChecksumTag, stamp));
+  return has_known_checksum(value) && value.starts_with(stamped(kChecksumTag, format_of_record(value)));
 }
 
 std::string with_checksum(std::string_view fields, Index format) {

@@ -5,7 +5,8 @@
 
 namespace farsolve::control {
 
-// Raises the stamp of an etcd that an earlier release wrote, once none of that release's workers runs.
+// Keeps a worker out while releases of data formats 1 to 4 serve, since it cannot work beside those. Raises
+// the stamp of an etcd that is from before kPlainFormat, once none of that release's workers runs.
 class FormatUpgrade {
  public:
   FormatUpgrade(KeyValue& etcd, Seconds failure_timeout) : etcd_(etcd), silence_(2 * failure_timeout) {}

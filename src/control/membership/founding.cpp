@@ -112,6 +112,15 @@ std::vector<pb::EndedShare> shares_ended_in(const Answers& answers) {
   return all;
 }
 
+// Whatever format has been active, one of the witnesses knows of it.
+Index least_format_of(const pb::Generation& generation, const Answers& witnesses) {
+  Index least = generation.least_format();
+  for (const auto& [name, answer] : witnesses)
+    least = std::max<Index>(least, answer.standing().least_format());
+  if (least > kDataFormat) throw Failure(too_new("The cluster", least));
+  return least;
+}
+
 // The median, since a minority may have been down for long, or have had a wrong clock. In an import, of the
 // imported.
 double served_at_s_by(const Answers& answers, const Names& imports) {
@@ -298,12 +307,14 @@ Founder::Claim Founder::claim(const Outcome& seen, const Survey& survey) {
   claim.generation.set_cluster(survey.cluster);
   claim.generation.set_ballot(ballot);
   claim.generation.set_founder(self_);
+  claim.generation.set_least_format(survey.generation.least_format());
   if (survey.hints_are_current) *claim.generation.mutable_line() = survey.generation.line();
   claim.generation.set_vouches(voters_vouch_for_roster(survey));
 
-  Transaction transaction{.conditions = {{kGenerationKey, seen.single(0).modified}},
-                          .puts = {{kGenerationKey, encode(claim.generation)}, {claim.fence.key(), ""}},
-                          .reads = {{KeyRange::only(claim.fence.key())}}};
+  Transaction transaction{
+      .conditions = {{kGenerationKey, seen.single(0).modified}},
+      .puts = {{kGenerationKey, encode_generation(claim.generation)}, {claim.fence.key(), ""}},
+      .reads = {{KeyRange::only(claim.fence.key())}}};
   if (!survey.hints_are_current) transaction.erasures = keys_of_a_history();
   transaction.erasures.push_back(kRoot.all());
   for (const Entry& fence : seen.reads[1]) {
@@ -336,7 +347,9 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
   if (!plan.can_promise(witnesses) || !std::ranges::includes(witnesses, orders.imports))
     throw Failure(error(Code::unavailable, "only {} workers could save a promise", witnesses.size()));
 
+  generation.set_least_format(plan.cluster_is_new ? kDataFormat : least_format_of(generation, promises));
   pb::AcceptRoot proposal;
+  proposal.set_least_format(generation.least_format());
   *proposal.mutable_roster() = saved_roster(plan.roster, 0);
   pb::Root& root = *proposal.mutable_root();
   Line& line = *root.mutable_line() =
@@ -368,7 +381,7 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
   write_root(etcd, root);
   // Before any worker has the root, so that the keys are still current hints if this founding stops here.
   *generation.mutable_line() = line;
-  etcd.commit({.puts = {{kGenerationKey, encode(generation)}}}).value();
+  etcd.commit({.puts = {{kGenerationKey, encode_generation(generation)}}}).value();
 
   const Names keepers = names_in(ask(plan.roster, witnesses, proposal, kTimeToSave));
   if (!Electorate(plan.electors).can_found(keepers) || !std::ranges::includes(keepers, orders.imports))
@@ -376,8 +389,9 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
         error(Code::unavailable, "only {} workers could save the list of the records", keepers.size()));
 
   generation.set_founded(true);
+  generation.set_active_format(generation.least_format());  // the keepers have it on disk
   const Transaction declare{.conditions = {fence.condition()},
-                            .puts = {{kGenerationKey, encode(generation)}, {fence.key(), ""}},
+                            .puts = {{kGenerationKey, encode_generation(generation)}, {fence.key(), ""}},
                             .reads = {{KeyRange::only(kGenerationKey)}}};
   const Outcome declared = etcd_.commit(declare).value();
   if (declared.cluster != fence.cluster || declared.single(0).value != declare.puts[0].value)

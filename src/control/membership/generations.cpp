@@ -8,6 +8,7 @@
 #include "control/etcd/paced_etcd.hpp"
 #include "control/membership/doubt.hpp"
 #include "core/probe.hpp"
+#include "core/unknown_fields.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -111,7 +112,8 @@ void Generations::follow(const Entry& entry, ClusterId cluster) {
   const pb::Generation generation = generation_in(entry);
   cluster_ = cluster, seen_at_ = entry.modified, is_founded_ = is_founded_on(cluster, generation);
   registry_.follow(cluster);
-  if (is_founded_ && (generation.ballot() == current() || generation.ballot() == refused_by_)) return;
+  if (is_founded_ && generation.ballot() == current()) return follow_format(generation);
+  if (is_founded_ && generation.ballot() == refused_by_) return;
   set_fence({});
   refused_by_ = 0;
   if (is_founded_) return join(entry, cluster);
@@ -150,14 +152,15 @@ void Generations::join(const Entry& entry, ClusterId cluster) {
     pb::Generation ended = generation;
     ended.set_founded(false), ended.clear_founder(), ended.set_ballot(own.promise());
     etcd_
-        .commit(
-            {.conditions = {fence.condition()}, .puts = {{kGenerationKey, encode(ended)}, {fence.key(), ""}}})
+        .commit({.conditions = {fence.condition()},
+                 .puts = {{kGenerationKey, encode_generation(ended)}, {fence.key(), ""}}})
         .value();
     return;
   }
   own.set_joined(fence.ballot);
   calls_.spawn([this] { std::ignore = file_.save(); });  // a slow or full disk must not keep the worker out
   set_fence(fence);
+  follow_format(generation);
 }
 
 // A newcomer that no root names has lost nothing by that: what it holds, the others hold without it.
@@ -204,6 +207,8 @@ void Generations::take_root(const pb::Root& root, const pb::Roster& roster) {
   next.set_promise(ballot);
   if (descends_from(root.line(), own.joined())) next.set_joined(own.joined());
   next.set_served_at_s(own.served_at_s());
+  next.set_least_format(own.least_format());
+  keep_unknown_fields(own, next);
   *next.mutable_ended_shares() = own.ended_shares();
   *next.mutable_root() = root;
   *next.mutable_roster() = roster;
@@ -324,7 +329,8 @@ Names Generations::gather_confirmations(const pb::ConfirmGeneration& request, co
     });
   }
   answered.wait([&] {
-    return ended == live.size() || (2 * loyal.size() >= live.size() && electorate.check_can_confirm(loyal));
+    const bool most_will_do = request.least_format() == 0 && 2 * loyal.size() >= live.size();
+    return ended == live.size() || (most_will_do && electorate.check_can_confirm(loyal));
   });
   electorate.check_can_confirm(loyal).value();
   return loyal;
@@ -363,6 +369,7 @@ void Generations::confirm(const pb::ConfirmGeneration& request) {
     const Outcome seen = (hint ? etcd_.peek(reads) : etcd_.commit({.reads = reads})).value();
     follow(seen.single(0), seen.cluster);
   }
+  if (current() == request.generation()) note_format(request.least_format()).value();
   if (current() == request.generation()) note_roster(request.roster_revision());
   if (current() == request.generation() && request.has_ended_share())
     save_ended_share(file_, request.ended_share());
@@ -381,6 +388,7 @@ void Generations::promise(const pb::Promise& request) {
 }
 
 void Generations::accept(const pb::AcceptRoot& request) {
+  std::ignore = note_format(request.least_format());
   const pb::Standing& own = file_.get();
   const Ballot ballot = last_of(request.root().line());
   if (ballot == 0 || ballot != own.promise()) throw Failure(generation_ended());

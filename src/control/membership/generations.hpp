@@ -46,10 +46,11 @@ class Generations {
   // Returns once every later generation will know of it, even if the disks are full.
   Status anchor(const pb::EndedShare& share);
 
-  // Shuts out the releases that do not know `format`, unless the registry has changed since that revision,
-  // and makes it the active one once every live worker has it on disk. Repeating it goes on from where it
-  // was.
-  Status raise_format(Index format, Revision registry);
+  // The two steps of an upgrade's end, in active_format.cpp. The first shuts out the releases that do not
+  // know kDataFormat, unless the registry has changed since that revision. The second lets workers write it,
+  // once every live one has it on disk.
+  Status require_newest_format(Revision registry);
+  Status activate_format();
 
   // Makes full members of the latecomers, once the earlier workers have saved a roster that has them.
   Status count_latecomers();
@@ -86,7 +87,8 @@ class Generations {
   bool is_stranger_to(const pb::Root& root, const Roster& listed);
   void take_root(const pb::Root& root, const pb::Roster& roster);
   void note_roster(Revision at_least);
-  void note_format(Index least);
+  void follow_format(const pb::Generation& generation);
+  Status note_format(Index least);
   void confirm_after_storing(const Fence& fence, Outcome roster);
   // Returns those that have confirmed. It waits for all only if the request has a format.
   Names gather_confirmations(const pb::ConfirmGeneration& request, const Roster& roster, const Names& live);
@@ -108,7 +110,7 @@ class Generations {
   ClusterId cluster_ = 0;
   Revision seen_at_ = 0;
   bool is_founded_ = false;
-  Index least_format_ = 0, active_format_ = 0;
+  Index active_format_ = 0;
   ClusterId told_of_roster_ = 0;
   bool disk_has_past_ = false;
   Ballot refused_by_ = 0;

@@ -110,6 +110,7 @@ void Membership::State::look() {
   seen_cluster_ = seen.cluster;
 
   const auto& cluster = seen.reads[1];
+  if (is_from_earlier_voters(entry_at(kSitesKey, cluster))) await_upgrade();
   check_format(entry_at(kGenerationKey, cluster));
   if (!role_.mine()) clock_.follow(seen.single(0), asked_at, hint);
   role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(0));
@@ -150,6 +151,7 @@ void Membership::State::note_confirmed(const Outcome& seen) {
 
 // Before this worker writes anything, since an earlier release could not read it.
 void Membership::State::await_upgrade() {
+  format_is_ours_ = joined = false;
   const bool was_told = std::exchange(awaited_upgrade_, upgrade_.obstacle()).has_value();
   format_is_ours_ = !awaited_upgrade_;
   if (format_is_ours_) return;
@@ -160,10 +162,7 @@ void Membership::State::await_upgrade() {
 // The generation's stamp stands for all of etcd: a later format may keep things under other keys.
 void Membership::State::check_format(const Entry& generation) {
   if (is_damaged(generation)) return;
-  if (generation.modified > 0 && format_of_record(generation.value) < kDataFormat) {
-    format_is_ours_ = joined = false;
-    await_upgrade();
-  }
+  if (generation.modified > 0 && format_of_record(generation.value) < kPlainFormat) await_upgrade();
   const auto known = unstamped(generation.value, "The cluster's etcd");
   if (known) return;
   refusal_ = known.error();

@@ -12,6 +12,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
 #include "core/site_sizes.hpp"
+#include "core/unknown_fields.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -35,7 +36,9 @@ Member member_of(const std::string& name, const pb::WorkerRecord& record) {
           .disk_mark = record.disk_mark(),
           .shares_core_with_voter = record.shares_core_with_voter(),
           .processor = record.processor(),
-          .model_memory = record.model_memory()};
+          .model_memory = record.model_memory(),
+          .release = record.release(),
+          .newest_format = record.newest_format()};
 }
 
 bool differ_notably(Bytes a, Bytes b) { return std::abs(a - b) > std::max(a, b) / 50; }
@@ -76,6 +79,8 @@ pb::WorkerRecord record_of(const Member& member) {
   record.set_shares_core_with_voter(member.shares_core_with_voter);
   record.set_processor(member.processor);
   record.set_model_memory(member.model_memory);
+  record.set_release(member.release);
+  record.set_newest_format(member.newest_format);
   return record;
 }
 
@@ -101,6 +106,7 @@ Roster roster_of(const WorkerRows& rows, const Entry& counted) {
     if (row.modified == 0) continue;
     pb::WorkerRecord& record = roster[name] = row.record;
     record.clear_disk_free(), record.clear_disk_mark(), record.clear_half_cut();
+    record.clear_release(), record.clear_newest_format();
     record.set_down(true);
     if (latecomers.contains(name)) record.set_joining(true);
   }
@@ -241,6 +247,7 @@ Status WorkerRegistry::announce(const Member& self, bool saw_jobs, Index foundin
   }
 
   Row row{record_of(self), listed.modified};
+  keep_unknown_fields(listed.record, row.record);
   row.record.set_draining(listed.record.draining());
   row.record.set_joining(listed.modified == 0 ? saw_jobs
                                               : listed.record.removed() || listed.record.joining());

@@ -13,6 +13,7 @@
 #include "control/voter/old_database.hpp"
 #include "control/voter/published_sites.hpp"
 #include "control/voter/voter_certificates.hpp"
+#include "control/voter/voter_releases.hpp"
 #include "core/address.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
@@ -72,6 +73,7 @@ void EtcdHost::run(const Start& start) {
         std::ignore = capture([&] { files_.renew_entry_sums(etcd_, renewed_in); });
     });
     beside.spawn([&] { await_damage_and_turn(), is_damaged = true; });
+    beside.spawn([&] { follow_format(*connect_to_etcd(loop_, config_), config_.name); });
     beside.spawn([&] {
       const auto etcd = connect_to_etcd(loop_, config_);
       publish_sites(*etcd, config_.sites());

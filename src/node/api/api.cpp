@@ -104,6 +104,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"DELETE", "/v1/workers/{name}/drain", &Api::drain, Access::admin},
     {"DELETE", "/v1/workers/{name}", &Api::remove_worker, Access::admin},
     {"POST", "/v1/recovery", &Api::recover, Access::admin},
+    {"POST", "/v1/upgrade", &Api::upgrade, Access::admin},
     {"GET", "/v1/doctor", &Api::doctor, Access::admin},
     {"GET", "/v1/jobs", &Api::list},
     {"PUT", "/v1/jobs/{id}", &Api::create},

@@ -56,6 +56,7 @@ class Api {
   HttpReply estimate(const HttpRequest&);
   HttpReply doctor(const HttpRequest&);
   HttpReply discard(const HttpRequest&);
+  HttpReply upgrade(const HttpRequest&);
   HttpReply drain(const HttpRequest&);
   HttpReply remove_worker(const HttpRequest&);
   HttpReply recover(const HttpRequest&);

@@ -10,6 +10,7 @@
 #include "node/api/documents/stopping.hpp"
 #include "node/api/versioned_change.hpp"
 #include "node/worker/drain_mark.hpp"
+#include "node/worker/upgrade.hpp"
 #include "store/coding/cluster_map.hpp"
 
 namespace farsolve::node {
@@ -144,6 +145,15 @@ HttpReply Api::discard(const HttpRequest& request) {
   const auto permit = part_memory_.acquire(request.caller.name, request.content_length);
   part_memory_.receive(permit, request.read_body);
   return reply_with();
+}
+
+HttpReply Api::upgrade(const HttpRequest& request) {
+  request.remark("except=" + parameter(request, "except"));
+  request.check_client_waits();
+  const std::string objection = finish_upgrade(worker_.members(), names_in(request, "except"));
+  return reply_with({{"finished", objection.empty()},
+                     {"reason", objection},
+                     {"active_format", worker_.members().active_format()}});
 }
 
 HttpReply Api::drain(const HttpRequest& request) {

@@ -12,6 +12,7 @@
 #include "control/jobs/pins.hpp"
 #include "control/jobs/readers.hpp"
 #include "core/probe.hpp"
+#include "core/unknown_fields.hpp"
 #include "core/validation.hpp"
 #include "node/jobs/ended_shares.hpp"
 #include "node/jobs/import.hpp"
@@ -340,7 +341,7 @@ std::vector<StoredRecord> read_records(store::Store& store, const std::vector<st
     const std::string_view fields = bytes ? unstamped(bytes->view(), block.id.bucket).value() : "";
     if (!bytes || !parse_bounded(fields, job) || !parse_bounded(fields, stamp))
       throw Failure(error(Code::unavailable, "the record in {} cannot be read now", block.id.bucket));
-    job.DiscardUnknownFields(), stamp.DiscardUnknownFields();
+    drop_stamps(job), stamp.DiscardUnknownFields();
   }).value();
   return records;
 }

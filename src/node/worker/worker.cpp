@@ -75,7 +75,9 @@ Member member_of(const NodeConfig& config, Bytes memory, const matrix::ModelLaun
           .shares_core_with_voter = shares_core_with_voter(config),
           .processor = launcher ? launcher->processor() : 0,
           .model_memory =
-              launcher ? std::min(launcher->memory_limit(), matrix::memory_for_processes(memory, 0)) : 0};
+              launcher ? std::min(launcher->memory_limit(), matrix::memory_for_processes(memory, 0)) : 0,
+          .release = std::string(kRelease),
+          .newest_format = kDataFormat};
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ Examination uneven_but_sound() {
     WorkerReadings worker{{.name = fmt::format("worker{}", i), .site = fmt::format("site{}", i % 4)},
                           wire::Facts()};
     const double speed = 1 + double(i % 11) / 10;
-    worker.facts->set_version("1");
+    found.releases.push_back({.name = worker.member.name, .live = true, .release = "1"});
     worker.facts->set_certificate_expires_at_s(1e9);
     worker.facts->set_disk_total(32 * kGiB);
     worker.facts->set_disk_available(20 * kGiB);
@@ -32,7 +32,7 @@ TEST(Diagnosis, UnevenMachinesAreNoTrouble) { EXPECT_TRUE(diagnose(uneven_but_so
 
 TEST(Diagnosis, OneShortFindingCoversHundredsOfWorkers) {
   Examination found = uneven_but_sound();
-  for (Index i = 0; i < 300; ++i) found.workers[i].facts->set_version("2");
+  for (Index i = 0; i < 300; ++i) found.releases[i].release = "2";
   const std::vector<Finding> findings = diagnose(found);
   ASSERT_THAT(findings, ElementsAre(Field(&Finding::check, "versions")));
   EXPECT_EQ(findings[0].subjects.size(), 300u);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control/etcd/keys.hpp"
+#include "control/etcd/value_checksum.hpp"
 #include "control/voter/published_sites.hpp"
 #include "tests/unit/node/cluster.hpp"
 
@@ -81,7 +82,8 @@ TEST_F(SolvedJob, IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWo
   run([&] {
     const auto names = {"a1", "b1", "c1", "d1"};
     for (const char* name : {"b1", "c1", "d1"}) cluster.world.node(name).crash();
-    const std::string earlier = stamped(unstamped(stored(control::kGenerationKey), "It").value(), 1);
+    const std::string earlier =
+        stamped(control::without_checksum({.value = stored(control::kGenerationKey)}), 1);
     commit({.puts = {{control::kGenerationKey, earlier}}});
     const auto beat = [&] {
       commit({.puts = {{control::kBeats.key("earlier"), ""}}});
@@ -107,10 +109,40 @@ TEST_F(SolvedJob, IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWo
 
     sleep_for(Seconds(60));
     EXPECT_EQ(latest_write(), before) << "nor while the voters are of the earlier release";
-    commit({.puts = {{control::kSitesKey, "\na\nb\nc\nd\n"}}});
+    commit({.puts = {{control::kSitesKey, "\ta\tb\tc\td\t"}}});
     EXPECT_EQ(cluster.result("c1", "job").value(), answer);
-    EXPECT_EQ(format_of_record(stored(control::kGenerationKey)), kDataFormat);
+    EXPECT_EQ(format_of_record(stored(control::kGenerationKey)), kPlainFormat);
   });
+}
+
+TEST_F(SolvedJob, MayUseTheNewestFeaturesInANewClusterAndAfterTheVotersHaveLostEverything) {
+  run([&] {
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_EQ(cluster.result("c1", "job").value(), answer);
+      EXPECT_EQ(format_of_record(stored(control::kGenerationKey)), kDataFormat);
+      cluster
+          .once_at("c1",
+                   [](Worker& worker) {
+                     EXPECT_TRUE(worker.members().may_write(Feature::coded_matrices));
+                     return Status();
+                   })
+          .value();
+      cluster.etcd.rebuild();
+      for (const char* name : {"a1", "b1", "c1", "d1"}) cluster.world.node(name).restart();
+    }
+  });
+}
+
+TEST(DataFormat, AFlippedBitInAValueOfAnyKnownFormatIsDamage) {
+  for (Index format = kPlainFormat; format <= kDataFormat; ++format) {
+    const control::Entry whole{.key = "key", .value = control::with_checksum("some fields", format)};
+    EXPECT_EQ(control::without_checksum(whole), "some fields");
+    for (std::size_t bit = 0; bit < 8 * whole.value.size(); ++bit) {
+      control::Entry entry = whole;
+      entry.value[bit / 8] ^= char(1 << bit % 8);
+      EXPECT_TRUE(control::is_damaged(entry)) << "bit " << bit << " in format " << format;
+    }
+  }
 }
 
 TEST(DataFormat, ARecordWithoutAStampIsOfTheFirstFormat) {

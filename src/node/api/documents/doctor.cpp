@@ -50,7 +50,13 @@ Json document_of(const diagnostics::Examination& found) {
   }
   for (const diagnostics::WorkerReadings& worker : found.workers)
     workers.push_back(worker_document(worker, norms));
+  Json releases = Json::object();
+  for (const diagnostics::NodeRelease& node : found.releases) {
+    if (!node.release.empty()) releases[node.release].push_back(node.name);
+  }
   return {{"healthy", healthy},
+          {"releases", releases},
+          {"active_format", found.active_format > 0 ? Json(found.active_format) : Json()},
           {"thorough", found.thorough},
           {"findings", findings},
           {"links", links},
@@ -73,6 +79,8 @@ Json doctor_document(Worker& worker, bool forced) {
   diagnostics::Examination found = diagnostics::examine(
       services, workers, quorum, worker.required_data().protection(), idle && idle.value());
   if (quorum.check()) found.voter_expiries = control::voter_expiries(worker.etcd(), worker.config().voters);
+  found.releases = diagnostics::releases_in(worker.members());
+  found.active_format = worker.members().active_format();
   found.renamed_jobs = worker.required_data().jobs(is_id_of_imported_rival);
   Json document;
   offload(Lane::io, [&] { document = document_of(found); });

@@ -2,6 +2,7 @@
 
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
+#include "diagnostics/releases.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "node/api/documents/speeds.hpp"
 #include "node/api/documents/stopping.hpp"
@@ -325,6 +326,7 @@ Json protection_document(const store::Protection& protection) {
 }
 
 Json cluster_document(Worker& worker) {
+  const std::vector<diagnostics::NodeRelease> releases = diagnostics::releases_in(worker.members());
   const control::Quorum quorum = worker.members().quorum();
   const Status working = quorum.check();
   Json nodes = Json::array(), sites = Json::array();
@@ -345,6 +347,12 @@ Json cluster_document(Worker& worker) {
                      {"live", voter.live},
                      {"state", voter.live ? "live" : "down"}});
   }
+  for (Json& node : nodes) {
+    const auto said =
+        std::ranges::find(releases, node["name"].get<std::string>(), &diagnostics::NodeRelease::name);
+    if (said != releases.end() && !said->release.empty())
+      node["release"] = said->release, node["newest_format"] = said->newest_format;
+  }
   for (const std::string& site : worker.members().sites()) sites.push_back(site_document(site, nodes));
   Json document = {{"seen_by", worker.members().self().name},
                    {"quorum", quorum.held()},
@@ -355,6 +363,7 @@ Json cluster_document(Worker& worker) {
                    {"nodes", nodes},
                    {"protection", protection_document(protection)},
                    {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}}};
+  if (const Index active = worker.members().active_format()) document["active_format"] = active;
   document.update(speeds_document(worker.speeds()));
   return document;
 }

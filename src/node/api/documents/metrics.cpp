@@ -11,6 +11,7 @@
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "core/site_sizes.hpp"
+#include "diagnostics/releases.hpp"
 #include "net/tls/authority.hpp"
 #include "node/api/documents/documents.hpp"
 #include "node/api/documents/resource_meter.hpp"
@@ -59,6 +60,24 @@ void add_expiries(Page& page, Worker& worker) {
   if (!quorum.check() || quorum.coordinator != worker.config().name) return;
   for (const auto& [voter, expiry_s] : control::voter_expiries(worker.etcd(), worker.config().voters))
     add(expiry_s, {{"voter", voter}});
+}
+
+// Likewise.
+void add_releases(Page& page, Worker& worker) {
+  const auto add = [&](std::string_view release, Index newest_format, Page::Labels labels) {
+    labels.push_back({"release", std::string(release)});
+    labels.push_back({"newest_format", std::to_string(newest_format)});
+    page.add("farsolve_build_info", "The release that this worker or a voter runs.", 1, std::move(labels));
+  };
+  add(kRelease, kDataFormat, {});
+  if (worker.members().is_coordinator()) {
+    for (const diagnostics::NodeRelease& node : diagnostics::releases_in(worker.members())) {
+      if (node.is_voter && !node.release.empty())
+        add(node.release, node.newest_format, {{"voter", node.name}});
+    }
+  }
+  if (const Index active = worker.members().active_format())
+    page.add("farsolve_active_format", "The data format that the cluster writes.", active);
 }
 
 // Negative whenever the workers, or the sites that they are at, do not suffice for a new job.
@@ -227,6 +246,7 @@ std::string worker_metrics(Worker& worker) {
   page.add("farsolve_clock_offset_seconds", "This machine's clock less the cluster's time.",
            -this_runtime().clock_correction().count());
   if (!worker.config().tls.certificate.empty()) add_expiries(page, worker);
+  add_releases(page, worker);
   for (const auto& [event, count] : probe_counts())
     page.add("farsolve_events_total", "Passes through rare paths, such as repairs.", count,
              {{"event", event}});

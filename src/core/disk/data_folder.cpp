@@ -1,17 +1,20 @@
-#include "node/data_folder.hpp"
+#include "core/disk/data_folder.hpp"
 
 #include <fcntl.h>
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <charconv>
 #include <cstring>
 #include <fstream>
+#include <mutex>
 #include <thread>
 
 #include "core/data_format.hpp"
+#include "core/runtime/fiber.hpp"
 
-namespace farsolve::node {
+namespace farsolve {
 namespace {
 
 namespace fs = std::filesystem;
@@ -19,7 +22,7 @@ namespace fs = std::filesystem;
 // The number is in the name of an empty file, so no torn write or flipped byte can hide it.
 constexpr std::string_view kMarker = "format-";
 
-Index format_of(const fs::path& folder) {
+Index marker_in(const fs::path& folder) {
   Index highest = 0;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     const std::string name = entry.path().filename();
@@ -29,6 +32,26 @@ Index format_of(const fs::path& folder) {
     highest = std::max(highest, format);
   }
   return highest;
+}
+
+struct {
+  fs::path path;
+  int descriptor = -1;
+  std::atomic<Index> format = 0;
+  std::mutex marking;
+} claimed;
+
+// By renaming, which needs no room.
+Status mark(Index format) {
+  const std::lock_guard turn(claimed.marking);
+  if (format <= claimed.format) return {};
+  const auto marker = [&](Index number) { return claimed.path / fmt::format("{}{}", kMarker, number); };
+  std::error_code not_renamed;
+  rename(marker(claimed.format), marker(format), not_renamed);
+  if ((not_renamed && !std::ofstream(marker(format))) || ::fsync(claimed.descriptor) != 0)
+    return error(Code::unavailable, "cannot write {}: {}", marker(format).string(), std::strerror(errno));
+  claimed.format = format;
+  return {};
 }
 
 // A predecessor that was just killed may take a moment to let go.
@@ -53,17 +76,24 @@ Status claim_data_folder(const fs::path& folder) {
   std::error_code not_ours;
   permissions(folder, fs::perms::others_all, fs::perm_options::remove, not_ours);
 
-  const Index format = format_of(folder);
+  const Index format = marker_in(folder);
   // Invalid, since starting it again will not help.
   if (format > kDataFormat) return Error{Code::invalid, too_new(folder.string(), format).message};
-  if (format == kDataFormat) return {};
-  // Renaming needs no room. If there is neither a marker nor room, the stamps within keep earlier releases
-  // out, so a full disk need not keep this one out.
-  const auto marker = [&](Index number) { return folder / fmt::format("{}{}", kMarker, number); };
-  std::error_code not_renamed;
-  rename(marker(format), marker(kDataFormat), not_renamed);
-  if (!not_renamed || std::ofstream(marker(kDataFormat))) ::fsync(descriptor);
+  claimed.path = folder, claimed.descriptor = descriptor, claimed.format = format;
+  // If there is neither a marker nor room, the stamps within keep earlier releases out, so a full disk need
+  // not keep this one out.
+  if (!mark(kPlainFormat)) claimed.format = kPlainFormat;
   return {};
 }
 
-}  // namespace farsolve::node
+Index folder_format() { return claimed.format; }
+
+Status raise_folder_format(Index format) {
+  if (claimed.descriptor < 0 || format <= claimed.format) return {};
+  if (format > kDataFormat) return too_new("The cluster", format);
+  Status marked;
+  offload(Lane::io, [&] { marked = mark(format); });
+  return marked;
+}
+
+}  // namespace farsolve

@@ -1,0 +1,10 @@
+// Takes the place of src/core/release.cpp in bin/farsolve-next.
+
+#include "core/release.hpp"
+
+namespace farsolve {
+
+const std::string_view kRelease = "0.6.0";
+const Index kDataFormat = 6;
+
+}  // namespace farsolve
