@@ -73,8 +73,14 @@ void Outbound::resolve() {
                    kConnectTries);
   }
   after(options_.connect_limit * kConnectTries, [this] { give_up("its name was not resolved in time"); });
-  resolver_.async_resolve(Tcp::v4(), target->host, port, Tcp::resolver::numeric_service,
-                          guarded([this](ErrorCode problem, const auto& endpoints) {
+  look_up(Tcp::v4(), target->host, port);
+}
+
+// IPv6 only for a name that has nothing else: many hosts have such an address that leads nowhere.
+void Outbound::look_up(Tcp version, const std::string& host, const std::string& port) {
+  resolver_.async_resolve(version, host, port, Tcp::resolver::numeric_service,
+                          guarded([=, this](ErrorCode problem, const auto& endpoints) {
+                            if (problem && version == Tcp::v4()) return look_up(Tcp::v6(), host, port);
                             cancel_timer();
                             problem ? fail(problem) : connect(endpoints, kConnectTries);
                           }));

@@ -58,6 +58,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   void after(Seconds delay, std::function<void()> action);
   void cancel_timer() { ++timers_set_; }
   void resolve();
+  void look_up(Tcp version, const std::string& host, const std::string& port);
   void connect(const Tcp::resolver::results_type& endpoints, int tries_left);
   void shake_hands();
   void begin_sending();

@@ -29,7 +29,7 @@ void watch_for_silence(Stream& stream, Seconds limit);
 void probe_when_idle(Stream& stream, Seconds idle);
 void send_at_once(Stream& stream);
 void tune_for_sending(Stream& stream, Priority priority);
-// Call it before listening. Every connection then opens its whole window at once.
+// Every later connection then opens its whole window at once.
 void tune_for_receiving(Acceptor& acceptor);
 // Closes with a reset, so that the peer knows at once and nothing stale lingers.
 void reset(Stream& stream);

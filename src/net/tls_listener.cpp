@@ -4,6 +4,7 @@
 
 #include "core/address.hpp"
 #include "core/probe.hpp"
+#include "net/listening.hpp"
 #include "net/rate_limited_log.hpp"
 
 namespace farsolve::net {
@@ -20,16 +21,8 @@ void allow_many_descriptors() {
 }
 
 Acceptor bound_acceptor(EventLoop& loop, const Address& address) try {
-  const auto [host, port] = split_address(address).value();
-  Acceptor acceptor(loop.context(), Tcp::v4());
-  acceptor.set_option(Acceptor::reuse_address(true));
-  ErrorCode problem;
-  const auto literal = asio::ip::make_address_v4(host, problem);
-  if (!problem) acceptor.bind({literal, port}, problem);
-  // A name, or an address in front of a NAT. Any other problem shows itself again here.
-  if (problem) acceptor.bind({asio::ip::address_v4::any(), port});
+  Acceptor acceptor = listen_at(loop.context(), address);
   tune_for_receiving(acceptor);
-  acceptor.listen();
   return acceptor;
 } catch (const boost::system::system_error& problem) {
   throw Failure(error(Code::unavailable, "cannot listen at {}: {}", address, problem.code().message()));
@@ -66,7 +59,7 @@ void TlsListener::accept() {
       loop_.after(kAcceptAgainAfter, while_alive(alive_, [this] { accept(); }));
       return;
     }
-    const Host host = socket.remote_endpoint(problem).address();
+    const Host host = caller_of(socket, problem);
     if (!problem) greet(std::move(socket), host);
     accept();
   }));

@@ -16,8 +16,7 @@ class TlsListener {
  public:
   using OnAdmitted = std::function<void(Stream stream)>;
 
-  // Listens at `address` if that names one of this machine's IP addresses, and otherwise on that port of all
-  // of them; port 0 picks a free one. Throws Failure.
+  // See listen_at(). Throws Failure.
   TlsListener(EventLoop& loop, const Address& address, tls::Context tls, HandshakeLimits limits,
               OnAdmitted on_admitted);
   TlsListener(const TlsListener&) = delete;
