@@ -107,6 +107,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/transfers/{name}:
+    parameters: [{name: name, in: path, required: true, description: The `Transfer-Name` of your request., schema: {type: string, maxLength: 64}}]
+    get:
+      summary: How much this worker has of a body that was cut. It hangs up on the request that was bringing it.
+      description: |
+        Any request with a body may have the header `Transfer-Name`, with a name that its user gives to no other body.
+        If it is cut, repeat it at the same worker with that name, `Transfer-Offset` set to `arrived`, and only the rest of the body.
+        The beginning is kept for 15 minutes, if there is room. If it is gone, the repeated request is `unavailable`.
+      responses:
+        "200":
+          description: It is 0 for a name that is not known, and for a body that arrived whole.
+          content: {application/json: {schema: {type: object, required: [arrived], properties: {arrived: {type: integer, minimum: 0}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/workers/{name}/drain:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
@@ -507,9 +520,13 @@ paths:
       summary: x, as n × rhs_count entries of the job's dtype, whose digest is the job's result_sha256.
       parameters:
         - {$ref: "#/components/parameters/input"}
+        - {name: Range, in: header, description: "`bytes=N-` asks for the rest from byte N. Any other range is ignored.", schema: {type: string}}
       responses:
         "200":
           description: The verified result.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "206":
+          description: The rest of it.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/pin:

@@ -121,6 +121,7 @@ Status stream_result(Failover& cluster, const Json& job, const Request::Sink& si
   RunningDigest digest;
   Request request{
       "GET", job_path(job.at("id")) + "/result?input=" + escape(job.at("input_sha256").get<std::string>())};
+  request.has_fixed_reply = true;
   request.sink = [&](Bytes offset, std::string_view piece) {
     if (offset == 0) digest = {};
     digest.add(piece);

@@ -165,7 +165,8 @@ class RealWorker {
     disk_.set_cores(config.settings.threads);
     server_.emplace(
         loop, config.api_address, net::tls::Context::for_api(config.tls),
-        [this](const HttpRequest& request) { return api_.handle(request); }, config.settings.threads);
+        [this](const HttpRequest& request) { return api_.handle(request); }, config.settings.threads,
+        intake_memory(worker_.members().self()) / 2);
     memory_is_short = [this] { return leaves_uploads_short(worker_.solver(), worker_.members().self()); };
     cores_are_busy = CoreMeter(config.settings.threads);
   }

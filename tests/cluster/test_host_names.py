@@ -11,6 +11,7 @@ import pytest
 
 from farsolve_lab import farsolve, program, wait_until
 
+OUTER_ADDRESS = "10.9.0.1"
 SILENT_DNS = """
 import socket, sys
 server = socket.socket(type=socket.SOCK_DGRAM)
@@ -29,7 +30,8 @@ class Host:
         (folder / "hosts").write_text("127.0.0.1 localhost\n127.0.1.1 north\n")
         (folder / "resolv.conf").write_text("nameserver 127.0.0.1\n")
         mounts = [f"mount --bind {folder / name} /etc/{name}" for name in ("hosts", "resolv.conf")]
-        script = " && ".join(["ip link set lo up", *mounts, 'exec "$@"'])
+        script = " && ".join(["ip link set lo up", f"ip address add {OUTER_ADDRESS}/32 dev lo", *mounts,
+                              'exec "$@"'])
         command = ["unshare", "--mount", "--net", "sh", "-c", script, "sh", sys.executable, "-c", SILENT_DNS]
         with self.questions.open("w") as questions:
             self._dns = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=questions)
@@ -47,9 +49,14 @@ class Host:
         node.kill()
         node.wait()
 
-    def serves(self) -> bool:
+    def serves(self, north: str | None = None) -> bool:
+        """A client that knows it by that address, and otherwise one on the host itself."""
         environment = os.environ | {"FARSOLVE_CONFIG": f"{self.folder}/plan/client.toml"}
         command = [*self._inside, "--timeout", "2", "list"]
+        if north:
+            (hosts := self.folder / "others-hosts").write_text(f"{north} north\n")
+            script = f'mount --bind {hosts} /etc/hosts && exec "$@"'
+            command[5:5] = ["unshare", "--mount", "sh", "-c", script, "sh"]
         return subprocess.run(command, env=environment, capture_output=True).returncode == 0
 
     def close(self) -> None:
@@ -68,13 +75,14 @@ def host(scratch: Path) -> Iterator[Host]:
     host.close()
 
 
-def test_a_wiped_voter_comes_back_and_nobody_asks_dns(host: Host, scratch: Path) -> None:
+def test_all_are_served_a_wiped_voter_comes_back_and_nobody_asks_dns(host: Host, scratch: Path) -> None:
     sites = "".join(f"{site} = ['north', 'north']\n" for site in "abcd")
     (scratch / "inventory.toml").write_text(f"data_dir = '{scratch}/data'\n[sites]\n{sites}")
     farsolve("init", scratch / "inventory.toml", scratch / "plan").checked()
     for file in scratch.glob("plan/nodes/*.toml"):
         host.start(file.stem)
     wait_until(host.serves, "the cluster to serve")
+    wait_until(lambda: host.serves(OUTER_ADDRESS), "it to serve other machines")
 
     host.kill("voter3")
     shutil.rmtree(scratch / "data/voter3")

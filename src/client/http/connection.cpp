@@ -8,6 +8,7 @@
 
 #include "core/fork_guard.hpp"
 #include "net/pacing/blocking_flow.hpp"
+#include "net/pacing/socket.hpp"
 #include "net/tls/stream.hpp"
 
 namespace farsolve::client {
@@ -23,7 +24,14 @@ constexpr Bytes kMaxReplyBytes = 128 * kMiB;  // unless it goes to a sink
 // So a body that has been written is all but gone, and a slow link has no more streams than we have bodies.
 constexpr int kUnsentInKernel = kMiB;
 
-constexpr Bytes kLargestUnpaced = 64 * kKiB, kLargestWrite = 512 * kKiB;
+constexpr Bytes kLargestWrite = 512 * kKiB;
+
+// After an outage TCP waits as long again, and a NAT may have forgotten it. A new connection is then quicker.
+constexpr Index kMostTimeouts = 4;
+// A connection that only waits for its reply learns by these probes that its other end is gone.
+constexpr int kProbeAfterS = 10, kProbeEveryS = 2, kMostProbes = 10;
+
+Instant now() { return std::chrono::steady_clock::now(); }
 
 struct Broken {
   std::string why;
@@ -33,46 +41,64 @@ struct Broken {
 
 class Connection::State {
  public:
-  State(Address address, Login login) : address_(std::move(address)), login_(std::move(login)) {
+  State(Address address, Login login, Line& line)
+      : address_(std::move(address)), login_(std::move(login)), line_(line) {
     incoming_.reserve(64 * kKiB);
   }
 
-  Result<Reply> exchange(const Request& request, const WaitPolicy& policy,
-                         const std::shared_ptr<net::pacing::Link>& link) {
+  Status attempt(const WaitPolicy& policy, const std::function<void(State&)>& work) {
     policy_ = &policy;
     const std::stop_callback on_stop(policy.stop, [this] { asio::post(io_, [] {}); });
+    const std::shared_ptr<void> at_exit(nullptr, [this](void*) { pacer_.reset(), passage_ = nullptr; });
     try {
-      Buffer lent = request.lend_body ? request.lend_body() : Buffer();
-      if (!socket_.lowest_layer().is_open()) connect();
-      const std::string_view body = lent.empty() ? request.body : lent.view();
-      if (link && std::ssize(body) > kLargestUnpaced)
-        pacer_.emplace(link, socket_.lowest_layer().native_handle());
-      const std::optional<Reply> refusal = send(request, body);
-      lent = {};
-      Reply reply = refusal ? *refusal : receive(request);
-      pacer_.reset();  // only now, since the body's last bytes were still in flight
-      return reply;
+      return work(*this), Status();
     } catch (const Broken& broken) {
-      pacer_.reset();
       return error(Code::unavailable, "{}: {}", address_, broken.why);
     }
   }
 
- private:
+  Reply exchange(const Request& request, Passage& passage) {
+    passage_ = &passage;
+    Buffer lent = request.lend_body ? request.lend_body() : Buffer();
+    connect();
+    const std::string_view body = (lent.empty() ? request.body : lent.view()).substr(passage.body_from);
+    // It lives until the reply, since the body's last bytes are still in flight.
+    if (passage.link && request.is_paced()) pacer_.emplace(passage.link, handle());
+    const std::optional<Reply> refusal = send(request, body);
+    lent = {}, passage.turn = nullptr;
+    if (refusal) return *refusal;
+    Reply reply = receive(request);
+    look();
+    if (pacer_) line_.note_carried(traffic_.acknowledged - counted_, {}, {});
+    return reply;
+  }
+
   void connect() {
+    if (socket_.lowest_layer().is_open()) return;
     const auto colon = address_.rfind(':');
     ErrorCode problem;
     const auto found = [&] {
       const LookupGuard guard;
       return tcp::resolver(io_).resolve(address_.substr(0, colon), address_.substr(colon + 1), problem);
     }();
-    if (problem) throw Broken{problem.message()};
-    await([&](auto done) { asio::async_connect(socket_.lowest_layer(), found, done); });
-    socket_.lowest_layer().set_option(tcp::no_delay(true), problem);
-    setsockopt(socket_.lowest_layer().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentInKernel,
-               sizeof kUnsentInKernel);
+    if (problem) fail(problem);
+    // As between the nodes, IPv4 comes first: many hosts have an IPv6 address that leads nowhere.
+    std::vector<tcp::endpoint> choices(found.begin(), found.end());
+    std::ranges::stable_partition(choices, [](const tcp::endpoint& one) { return one.address().is_v4(); });
+    await([&](auto done) { asio::async_connect(socket_.lowest_layer(), choices, done); });
+    look();
+    for (const auto& [option, value] : {std::pair(TCP_NODELAY, 1),
+                                        {TCP_NOTSENT_LOWAT, kUnsentInKernel},
+                                        {TCP_KEEPIDLE, kProbeAfterS},
+                                        {TCP_KEEPINTVL, kProbeEveryS},
+                                        {TCP_KEEPCNT, kMostProbes}})
+      setsockopt(handle(), IPPROTO_TCP, option, &value, sizeof value);
+    socket_.lowest_layer().set_option(tcp::socket::keep_alive(true), problem);
     await([&](auto done) { socket_.async_handshake_with(address_.substr(0, colon), login_.tls, done); });
   }
+
+ private:
+  int handle() { return socket_.lowest_layer().native_handle(); }
 
   // A heavy body stays here until the worker has room for it. In its socket, it would take the memory that
   // the worker's other connections need. Returns the reply if that comes instead.
@@ -83,6 +109,10 @@ class Connection::State {
     message.set(http::field::content_type, request.content_type);
     if (request.is_heavy()) message.set(http::field::expect, "100-continue");
     if (!login_.token.empty()) message.set(http::field::authorization, "Bearer " + login_.token);
+    if (!passage_->name.empty()) message.set("Transfer-Name", passage_->name);
+    if (passage_->body_from > 0) message.set("Transfer-Offset", std::to_string(passage_->body_from));
+    if (passage_->reply_from > 0)
+      message.set(http::field::range, fmt::format("bytes={}-", passage_->reply_from));
     message.body() = {body.data(), body.size()};
     message.prepare_payload();
     http::request_serializer<http::span_body<const char>> serializer(message);
@@ -94,6 +124,7 @@ class Connection::State {
       }
       if (request.on_asked_for) request.on_asked_for();
     }
+    passage_->has_sent = true;
     if (pacer_) {
       if (!serializer.is_header_done())
         await([&](auto done) { http::async_write_header(socket_, serializer, done); });
@@ -106,10 +137,16 @@ class Connection::State {
   }
 
   void write_in_turns(std::string_view body) {
-    while (!body.empty()) {
+    look();
+    counted_ = traffic_.acknowledged;
+    moved_at_ = now();
+    for (Instant since = now(); !body.empty();) {
       const Bytes granted =
-          pacer_->await_turn(std::min(std::ssize(body), kLargestWrite), policy_->silence, policy_->stop);
-      if (granted == 0 && (policy_->stop.stop_requested() || !policy_->keep_waiting())) abandon();
+          pacer_->await_turn(std::min(std::ssize(body), kLargestWrite), silence(), policy_->stop);
+      if (granted == 0) {
+        go_on_or_abandon();
+        continue;
+      }
       for (asio::const_buffer rest(body.data(), granted); rest.size() > 0;) {
         await([&](auto done) {
           socket_.async_write_some(rest, [&rest, done](ErrorCode problem, std::size_t count) {
@@ -120,6 +157,11 @@ class Connection::State {
       }
       pacer_->wrote();
       body.remove_prefix(granted);
+      look();
+      const Instant before = std::exchange(since, now());
+      line_.note_carried(traffic_.acknowledged - std::exchange(counted_, traffic_.acknowledged), before,
+                         since);
+      passage_->sending_time += since - before;
     }
   }
 
@@ -132,6 +174,9 @@ class Connection::State {
     if (reply.status == int(http::status::continue_)) return reply;
     if (!parser.content_length()) throw Broken{"the reply has no length"};
     const Bytes length = Bytes(*parser.content_length());
+    Bytes skipped = 0;
+    if (reply.status == int(http::status::partial_content) && passage_->reply_from > 0)
+      reply.status = 200, skipped = passage_->reply_from;
     const bool to_sink = request.sink && reply.status == 200;
     if (!to_sink && length > kMaxReplyBytes) throw Broken{"the reply is too long"};
 
@@ -139,8 +184,9 @@ class Connection::State {
       if (incoming_.size() == 0) read_more();
       const std::string_view piece(static_cast<const char*>(incoming_.data().data()),
                                    std::min<Bytes>(incoming_.size(), length - offset));
-      to_sink ? request.sink(offset, piece) : void(reply.body += piece);
+      to_sink ? request.sink(skipped + offset, piece) : void(reply.body += piece);
       offset += std::ssize(piece);
+      if (to_sink && request.has_fixed_reply) passage_->reply_from = skipped + offset;
       incoming_.consume(piece.size());
     }
     return reply;
@@ -162,16 +208,49 @@ class Connection::State {
     std::optional<ErrorCode> outcome;
     start([&outcome](ErrorCode problem, const auto&) { outcome = problem; });
     io_.restart();
-    const auto silence = std::chrono::duration_cast<std::chrono::microseconds>(policy_->silence);
-    while (!outcome) {
-      if (!policy_->stop.stop_requested() && (io_.run_one_for(silence) || policy_->keep_waiting())) continue;
-      abandon();
+    for (Instant since = moved_at_ = now(); !outcome;) {
+      const auto left = std::chrono::ceil<std::chrono::microseconds>(since + silence() - now());
+      // A process that was suspended finds its time used up, and the answer there.
+      if (!policy_->stop.stop_requested() && (io_.run_one_for(left) || io_.poll_one())) continue;
+      since = go_on_or_abandon();
     }
-    if (*outcome) throw Broken{outcome->message()};
+    if (*outcome) fail(*outcome);
+  }
+
+  [[noreturn]] void fail(ErrorCode problem) {
+    if (problem == asio::error::connection_refused) line_.note_heard(now());
+    if (problem == asio::error::network_unreachable || problem == asio::error::host_unreachable ||
+        problem == asio::error::host_not_found_try_again)
+      line_.note_unanswered(now());
+    throw Broken{problem.message()};
+  }
+
+  Seconds silence() const { return policy_->silence + line_.allowance(); }
+
+  // Returns whether bytes have moved since the last look. On a slow line they do long before a call ends.
+  bool look() {
+    const net::pacing::Traffic before = std::exchange(traffic_, net::pacing::traffic_of(handle()));
+    if (traffic_.acknowledged + traffic_.received <= before.acknowledged + before.received) return false;
+    moved_at_ = std::max(moved_at_, now() - traffic_.quiet);
+    line_.note_heard(now() - traffic_.quiet, traffic_.round_trip);
+    return true;
+  }
+
+  // Returns the time from which the next silence counts.
+  Instant go_on_or_abandon() {
+    if (policy_->stop.stop_requested()) abandon();
+    look();
+    if (now() - moved_at_ < silence()) return moved_at_;
+    if (passage_) passage_->turn = nullptr;
+    const bool may_wait = policy_->keep_waiting(now() - moved_at_);
+    if (!look() && (!may_wait || (traffic_.acknowledged > 0 && traffic_.timeouts >= kMostTimeouts)))
+      abandon();
+    return now();
   }
 
   // Or the kernel would deliver the request once a cut has healed, long after it was repeated elsewhere.
   [[noreturn]] void abandon() {
+    if (!policy_->stop.stop_requested()) line_.note_unanswered(now());
     ErrorCode ignored;
     socket_.lowest_layer().set_option(tcp::socket::linger(true, 0), ignored);
     socket_.lowest_layer().shutdown(tcp::socket::shutdown_send, ignored);  // a forked child may hold it too
@@ -188,23 +267,38 @@ class Connection::State {
 
   Address address_;
   Login login_;
+  Line& line_;
   asio::io_context io_{1};
   net::tls::Stream socket_{io_};
   std::optional<net::pacing::BlockingFlow> pacer_;  // during a request with a large body
   boost::beast::flat_buffer incoming_;
   const WaitPolicy* policy_ = nullptr;
+  Passage* passage_ = nullptr;
+  net::pacing::Traffic traffic_;  // at the last look
+  Bytes counted_ = 0;             // of the acknowledged bytes, towards the line's speed
+  Instant moved_at_;
 };
 
-Connection::Connection(Address address, Login login)
-    : address_(std::move(address)), login_(std::move(login)) {}
+Connection::Connection(Address address, Login login, std::shared_ptr<Line> line)
+    : address_(std::move(address)), login_(std::move(login)), line_(std::move(line)) {}
 
 Connection::~Connection() = default;
 
-Result<Reply> Connection::exchange(const Request& request, const WaitPolicy& policy,
-                                   std::shared_ptr<net::pacing::Link> link) {
+Status Connection::open(const WaitPolicy& policy) { return attempt(policy, &State::connect); }
+
+Result<Reply> Connection::exchange(const Request& request, const WaitPolicy& policy, Passage* passage) {
+  Passage plain;
+  Reply reply;
+  const Status done =
+      attempt(policy, [&](State& state) { reply = state.exchange(request, passage ? *passage : plain); });
+  if (!done) return done.error();
+  return reply;
+}
+
+Status Connection::attempt(const WaitPolicy& policy, const std::function<void(State&)>& work) {
   try {
-    if (!state_) state_ = std::make_unique<State>(address_, login_);
-    return state_->exchange(request, policy, link);
+    if (!state_) state_ = std::make_unique<State>(address_, login_, *line_);
+    return state_->attempt(policy, work);
   } catch (const boost::system::system_error& problem) {  // the process is out of files, say
     return error(Code::unavailable, "{}: {}", address_, problem.code().message());
   }

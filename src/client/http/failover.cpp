@@ -32,6 +32,12 @@ constexpr Seconds kOutageTimeoutUnderWay{20};
 // It outlasts a restart of all the voters. To begin a large upload again costs more than that.
 constexpr Seconds kOutageTimeoutInUpload{60};
 constexpr Seconds kOutageWorthMentioning{3};
+// For a line that has worked, and on which no host answers or refuses. Longer while a transfer is at stake.
+constexpr Seconds kDeadLineTimeout{90}, kDeadLineTimeoutInTransfer{600};
+// While nothing at all is heard. The line may be far longer than any that was measured.
+constexpr Seconds kHealthTimeoutInSilence{4.5};
+// At one worker, of a transfer that gets no farther.
+constexpr Index kMostFruitlessTries = 2;
 // For a request that keeps failing although there is a quorum.
 constexpr Seconds kRetryTimeout{45};
 // On a congested link a single try of a heavy request can take that long.
@@ -46,16 +52,17 @@ constexpr std::size_t kDiscoverySize = 32;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
-Result<Json> health_of(const Address& address, const Login& login, Seconds timeout,
-                       std::stop_token stop = {}) try {
-  const auto reply =
-      Connection(address, login).exchange({"GET", "/v1/health"}, {.silence = timeout, .stop = stop});
-  return reply ? decode_health(reply.value()) : reply.error();
-} catch (const std::exception& problem) {  // in a thread of its own, it would end the process
-  return error(Code::unavailable, "{}: {}", address, problem.what());
+std::string name_for_body() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
 }
 
 }  // namespace
+
+void Failover::Headway::note_position() {
+  const Bytes position = passage.body_from + passage.reply_from;
+  if (position > farthest) farthest = position, fruitless_tries = 0, has_advanced = true;
+}
 
 Failover::Worker::Worker(Endpoint where) : endpoint(std::move(where)), liveness(kSilenceBeforeHealthCheck) {}
 
@@ -67,19 +74,25 @@ Failover::Failover(const std::vector<Endpoint>& endpoints, Login login, Reach re
 Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
   std::optional<Instant> failing_since;
   Instant outage_since = Instant::max();
+  Instant dead_since = Instant::max();
   std::shared_ptr<void> patience;
+  Headway headway;
+  if (request.is_worth_resuming()) headway.passage.name = name_for_body();
   for (Index failures = 0;; ++failures) {
     if (stop_.stop_requested()) throw Stopped();
     check_headroom(0);
     const Instant started = now();
     Choice choice{choose_prompt(preferred)};
     if (!choice.worker) choice = discover_together();
+    if (Worker* holder = headway.holder;
+        holder && choice.worker && choice.worker != holder && is_alive(*holder, kHealthTimeout))
+      choice.worker = holder;
     const Instant chosen = now();
     std::optional<Request> moved;
     if (failures > 0 && choice.worker && request.is_urgent && request.is_urgent())
       moved.emplace(request).target = request.target_at(choice.worker->endpoint.name);
     Result<Json> answer = choice.worker
-                              ? ask(*choice.worker, moved ? *moved : request)
+                              ? ask(*choice.worker, moved ? *moved : request, headway)
                               : error(Code::unavailable, "no worker can be reached; {}", choice.obstacle);
     if (answer) under_way_ = true;
     const bool settled = answer || answer.error().code != Code::unavailable;
@@ -93,8 +106,16 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
 
     probe("client.failed_over");
     if (!patience && is_put_off(answer.error())) patience = ride_out_outages();
-    if (!failing_since) failing_since = now();
-    if (choice.outage) {
+    const bool is_line_dead = !choice.worker && line_->has_worked() && line_->is_silent_since(started);
+    if (std::exchange(headway.has_advanced, false) || is_line_dead || !failing_since) failing_since = now();
+    dead_since = is_line_dead ? std::min(dead_since, started) : Instant::max();
+    if (is_line_dead) {
+      outage_since = Instant::max();
+      if (on_outage_ && now() - dead_since > kOutageWorthMentioning) on_outage_(answer.error().message);
+      const bool is_in_transfer = uploads_ > 0 || headway.holder || request.has_fixed_reply;
+      if (now() - dead_since > (is_in_transfer ? kDeadLineTimeoutInTransfer : kDeadLineTimeout))
+        return answer;
+    } else if (choice.outage) {
       outage_since = std::min({outage_since, started, chosen - *choice.outage});
       if (on_outage_ && now() - outage_since > kOutageWorthMentioning) on_outage_(answer.error().message);
       // A heavy request may have waited long for its turn, and the quorum may be back since.
@@ -190,13 +211,16 @@ Failover::Choice Failover::discover() {
   }
 
   const Instant started = now();
+  const Seconds timeout = line_->is_silent_since(std::exchange(discovered_at_, started))
+                              ? kHealthTimeoutInSilence
+                              : kHealthTimeout;
   std::mutex mutex;
   std::condition_variable changed;
   Choice best{nullptr, Seconds(0)};
   std::size_t begun = 0, finished = 0;
   std::exception_ptr thrown;
   const auto ask_health = [&](std::stop_token stop, Worker* worker) {
-    const auto health = health_of(worker->endpoint.address, login_, kHealthTimeout, stop);
+    const auto health = health_of(*worker, timeout, stop);
     const std::lock_guard lock(mutex);
     if (health && best.outage) {
       // As of the discovery's start, so that early and late answers compare.
@@ -239,43 +263,96 @@ Failover::Choice Failover::discover() {
   return best;
 }
 
-Result<Json> Failover::ask(Worker& worker, const Request& request) {
-  const auto reply = exchange(worker, request);
+Result<Json> Failover::ask(Worker& worker, const Request& request, Headway& headway) {
+  const auto reply = exchange(worker, request, headway);
+  if (reply || headway.fruitless_tries > 2 * kMostFruitlessTries) headway.holder = nullptr;
   Result<Json> answer = reply ? decode(reply.value()) : reply.error();
   note(worker, answer || answer.error().code != Code::unavailable);
   return answer;
 }
 
 bool Failover::is_alive(Worker& worker, Seconds timeout) {
-  return worker.liveness.is_alive(
-      timeout, [&] { return health_of(worker.endpoint.address, login_, timeout, stop_.get_token()).ok(); });
+  return worker.liveness.is_alive(timeout,
+                                  [&] { return health_of(worker, timeout, stop_.get_token()).ok(); });
 }
 
-Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
+Result<Json> Failover::health_of(const Worker& worker, Seconds timeout, std::stop_token stop) try {
+  const auto reply = Connection(worker.endpoint.address, login_, line_)
+                         .exchange({"GET", "/v1/health"}, {.silence = timeout, .stop = stop});
+  return reply ? decode_health(reply.value()) : reply.error();
+} catch (const std::exception& problem) {  // in a thread of its own, it would end the process
+  return error(Code::unavailable, "{}: {}", worker.endpoint.address, problem.what());
+}
+
+Result<Reply> Failover::exchange(Worker& worker, const Request& request, Headway& headway) {
   const Address& address = worker.endpoint.address;
   const Instant started = now();
+  Passage& passage = headway.passage;
   bool gave_up = false;
   Seconds timeout = kHealthTimeout;
-  const auto keep_waiting = [&] {
+  const auto keep_waiting = [&](Seconds quiet) {
     const bool is_patient = request.is_heavy() && !(request.is_urgent && request.is_urgent());
-    const Seconds least_timeout = is_patient ? kHeavyHealthTimeout : Seconds(0);
+    // Waiting for as long as it would take to send the body again costs at most as much.
+    const Seconds least_timeout =
+        is_patient ? kHeavyHealthTimeout : std::min(passage.sending_time, kHeavyHealthTimeout);
     if (reach_ != Reach::any_worker && under_way_) timeout = kPinnedHealthTimeout;
-    gave_up = now() - started > kReplyTimeout ||
+    gave_up = quiet > kReplyTimeout ||
               !is_alive(worker, std::max(std::exchange(timeout, kLaterHealthTimeout), least_timeout));
     return !gave_up;
   };
-  for (auto connection = idle_.take(address);; connection = nullptr) {
-    const bool reused = connection != nullptr;
-    if (!reused) connection = std::make_unique<Connection>(address, login_);
-    auto reply = connection->exchange(request, {kSilenceBeforeHealthCheck, keep_waiting, stop_.get_token()},
-                                      links_.to(worker.endpoint.site));
+  const WaitPolicy policy{kSilenceBeforeHealthCheck, keep_waiting, stop_.get_token()};
+  const auto fresh = [&] { return std::make_unique<Connection>(address, login_, line_); };
+  const std::shared_ptr<void> at_exit(nullptr, [&](void*) { passage.turn = nullptr; });
+  const auto fail = [&](const Error& problem) {
     if (stop_.stop_requested()) throw Stopped();
-    if (!reply && reused && !gave_up) continue;  // the worker closes idle connections
     if (gave_up) silent_sites_.note_silence(worker.endpoint.site, started);
-    if (reply) silent_sites_.note_answer(worker.endpoint.site);
-    if (reply) idle_.keep(address, std::move(connection));
-    return reply;
+    return problem;
+  };
+
+  std::unique_ptr<Connection> connection;
+  // The line is most likely fast, and then has room for all bodies by the time that they are connected.
+  if (request.is_paced() && !line_->is_measured() && !(passage.turn = line_->try_turn(headway.began))) {
+    if (!(connection = idle_.take(address))) connection = fresh();
+    if (const Status opened = connection->open(policy); !opened) return fail(opened.error());
   }
+  for (bool is_first = true;; is_first = false, connection = nullptr) {
+    if (request.is_paced() && !passage.turn) passage.turn = line_->await_turn(headway.began, policy.stop);
+    if (is_first && !connection) connection = idle_.take(address);
+    const bool reused = connection != nullptr;
+    if (!reused) connection = fresh();
+    gave_up = false;
+    auto reply = try_on(*connection, worker, request, policy, headway);
+    if (stop_.stop_requested()) throw Stopped();
+    if (reply) {
+      silent_sites_.note_answer(worker.endpoint.site);
+      idle_.keep(address, std::move(connection));
+      return reply;
+    }
+    // The worker closes idle connections, and those that crawl.
+    const bool was_cut = headway.holder == &worker || passage.reply_from > 0;
+    if (gave_up || !(reused || (was_cut && ++headway.fruitless_tries <= kMostFruitlessTries)))
+      return fail(reply.error());
+  }
+}
+
+Result<Reply> Failover::try_on(Connection& connection, Worker& worker, const Request& request,
+                               const WaitPolicy& policy, Headway& headway) {
+  Passage& passage = headway.passage;
+  passage.body_from = 0, passage.has_sent = false;
+  if (headway.holder == &worker) {
+    const auto reply = connection.exchange({"GET", "/v1/transfers/" + passage.name}, policy);
+    if (!reply) return reply;
+    const Result<Json> kept = decode(reply.value());
+    if (const Json arrived = kept ? kept->value("arrived", Json()) : Json(); arrived.is_number_unsigned())
+      passage.body_from = std::clamp<Bytes>(arrived, 0, request.size());
+    headway.note_position();
+  }
+  passage.link = links_.to(worker.endpoint.site);
+  auto reply = connection.exchange(request, policy, &passage);
+  if (passage.has_sent && !passage.name.empty() && std::exchange(headway.holder, &worker) != &worker)
+    headway.farthest = 0;
+  headway.note_position();
+  return reply;
 }
 
 void Failover::note(Worker& worker, bool answered) {

@@ -25,7 +25,8 @@ namespace farsolve::client {
 struct Stopped : std::exception {};
 
 // Gets each request answered by some worker. A slow worker is told from a silent one by asking for its
-// health on the side, so no request needs a long timeout. Any number of threads may use it.
+// health on the side, so no request needs a long timeout. A body or a result that is cut goes on from where
+// it was. Any number of threads may use it.
 class Failover {
  public:
   enum class Reach { only_these, any_worker };
@@ -37,6 +38,7 @@ class Failover {
 
   // Tries `preferred`, then its site, then the rest. Returns the reply's document, or the service's error.
   // Fails with unavailable once the cluster has been out of reach or without a quorum for some seconds.
+  // If a line that has worked goes dead, it waits for minutes.
   Result<Json> call(const Request& request, const Endpoint& preferred = {});
   // For an upload, and for whatever adds to one: while the result lives, calls wait for a minute of an
   // outage.
@@ -68,14 +70,29 @@ class Failover {
     std::string obstacle = {};  // met at some worker that did not answer
   };
 
+  // Of one call.
+  struct Headway {
+    Instant began = std::chrono::steady_clock::now();
+    Passage passage;
+    Worker* holder = nullptr;   // may have the beginning of the body
+    Bytes farthest = 0;         // that the body and the reply have got
+    Index fruitless_tries = 0;  // since then
+    bool has_advanced = false;
+
+    void note_position();
+  };
+
   Seconds outage_timeout() const;
   Worker* choose_prompt(const Endpoint& preferred);
   Worker* choose_known(const Endpoint& preferred);
   Choice discover_together();
   Choice discover();
-  Result<Json> ask(Worker& worker, const Request& request);
+  Result<Json> ask(Worker& worker, const Request& request, Headway& headway);
   bool is_alive(Worker& worker, Seconds timeout);
-  Result<Reply> exchange(Worker& worker, const Request& request);
+  Result<Reply> exchange(Worker& worker, const Request& request, Headway& headway);
+  Result<Reply> try_on(Connection& connection, Worker& worker, const Request& request,
+                       const WaitPolicy& policy, Headway& headway);
+  Result<Json> health_of(const Worker& worker, Seconds timeout, std::stop_token stop);
   void note(Worker& worker, bool answered);
 
   const Login login_;
@@ -92,7 +109,9 @@ class Failover {
   bool in_outage_ = false;                // by the latest one
   SilentSites silent_sites_;
   IdleConnections idle_;
-  net::pacing::Links links_;
+  const std::shared_ptr<Line> line_ = std::make_shared<Line>();
+  Instant discovered_at_ = Instant::max();  // when the latest discovery began
+  net::pacing::Links links_{net::pacing::Window::Manner::reaches};
   std::mt19937 random_{std::random_device()()};
 };
 

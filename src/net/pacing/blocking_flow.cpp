@@ -8,8 +8,20 @@ namespace farsolve::net::pacing {
 
 using Clock = std::chrono::steady_clock;
 
+namespace {
+
+Flow::Connection with_packet_time(Flow::Connection connection, int socket) {
+  connection.time_on_link = [socket](Seconds taken) {
+    const Traffic traffic = traffic_of(socket);
+    return std::max(traffic.least_round_trip, std::min(taken, traffic.round_trip));
+  };
+  return connection;
+}
+
+}  // namespace
+
 BlockingFlow::BlockingFlow(std::shared_ptr<Link> link, int socket)
-    : flow_(std::move(link), connection_of(socket, [this] { wake(); })) {
+    : flow_(std::move(link), with_packet_time(connection_of(socket, [this] { wake(); }), socket)) {
   tune_for_bulk(socket);
 }
 

@@ -104,12 +104,13 @@ void Flow::poll(Instant now) {
   for (; !grants_.empty() && grants_.front().end <= acknowledged; grants_.pop_front()) {
     const Grant& grant = grants_.front();
     if (grant.counted == 0) {
-      link.window_.note_overtaken(now);
+      link.window_.note_overtaken(connection_.time_on_link(Seconds::max()), now);
       continue;
     }
     const Seconds earliest = link.polled_at_ - grant.at;
     link.in_flight_ -= grant.counted;
-    link.window_.note({grant.in_flight, earliest, now - grant.at}, now);
+    link.window_.note(
+        {grant.in_flight, connection_.time_on_link(earliest), connection_.time_on_link(now - grant.at)}, now);
     link.moved_at_ = now;
     if (grant.at >= link.acknowledged_to_) link.acknowledged_to_ = grant.at, link.round_trip_ = earliest;
   }
@@ -134,7 +135,7 @@ void Flow::leave_line() {
 std::shared_ptr<Link> Links::to(const std::string& site) {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<Link>& link = links_[site];
-  if (!link) link = std::make_shared<Link>();
+  if (!link) link = std::make_shared<Link>(manner_);
   return link;
 }
 

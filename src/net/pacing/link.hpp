@@ -23,7 +23,7 @@ class Flow;
 // that is paused or dead holds up only its own flow.
 class Link {
  public:
-  Link() = default;
+  explicit Link(Window::Manner manner = Window::Manner::shares) : window_(manner) {}
   // Its window yields, and is at its least while `is_held_back`, which any flow's thread may ask.
   explicit Link(std::function<bool()> is_held_back)
       : is_held_back_(std::move(is_held_back)), window_(Window::Manner::yields) {}
@@ -58,6 +58,9 @@ class Flow {
     // These two are called from any flow's thread, and must not call a flow.
     std::function<Bytes()> unacknowledged;
     std::function<void()> wake;  // it should ask again now
+    // How much of a grant's time was the link's, if it can tell. A grant takes longer than its packets where
+    // TCP starts slowly or repairs a loss, and a smaller window would not help that.
+    std::function<Seconds(Seconds taken)> time_on_link = std::identity();
   };
   struct Turn {
     Bytes granted = 0;
@@ -103,9 +106,12 @@ class Flow {
 // A process's links, by site. Any number of threads may use it.
 class Links {
  public:
+  explicit Links(Window::Manner manner = Window::Manner::shares) : manner_(manner) {}
+
   std::shared_ptr<Link> to(const std::string& site);
 
  private:
+  const Window::Manner manner_;
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Link>> links_;
 };

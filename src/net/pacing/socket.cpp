@@ -13,13 +13,6 @@ namespace {
 // The kernel also counts what TLS adds, which is less than one byte in so many.
 constexpr Bytes kBytesPerByteOfTls = 256;
 
-Seconds least_round_trip(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::microseconds(info.tcpi_min_rtt);
-}
-
 // A broken connection has nothing in flight, although its count stands still. The next write reports it.
 Bytes unacknowledged(int socket) {
   int bytes = 0;
@@ -29,6 +22,18 @@ Bytes unacknowledged(int socket) {
 }
 
 }  // namespace
+
+Traffic traffic_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return {.acknowledged = Bytes(info.tcpi_bytes_acked),
+          .received = Bytes(info.tcpi_bytes_received),
+          .quiet = std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv)),
+          .round_trip = std::chrono::microseconds(info.tcpi_rtt),
+          .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
+          .timeouts = info.tcpi_retransmits};
+}
 
 void tune_for_bulk(int socket) {
   // Our traffic comes in bursts. CUBIC starts slowly again after each gap; BBR remembers the rate.
@@ -42,7 +47,7 @@ void tune_for_bulk(int socket) {
 }
 
 Flow::Connection connection_of(int socket, std::function<void()> wake) {
-  return {least_round_trip(socket), [socket] { return unacknowledged(socket); }, std::move(wake)};
+  return {traffic_of(socket).least_round_trip, [socket] { return unacknowledged(socket); }, std::move(wake)};
 }
 
 }  // namespace farsolve::net::pacing

@@ -12,6 +12,7 @@ namespace {
 // The target is two round trips of the empty link, within these. A commit takes three or four round trips,
 // and its caller waits 4.5 s. With less, the scheduling of a busy core would pass for a queue.
 constexpr Seconds kLeastTarget{0.2}, kMostTarget{0.5};
+constexpr double kStretchFromAfar = 1.3;
 // Of the rule for slow links. Many routers drop what would wait for a quarter of a second.
 constexpr double kMostStretch = 1.1;
 // Of a window that yields: room for the time that a grant takes to leave, and for the polling.
@@ -45,7 +46,8 @@ Seconds Window::target() const {
 }
 
 Seconds Window::shared_target() const {
-  return std::clamp(2 * distance_.believed(), kLeastTarget, kMostTarget);
+  const Seconds usual = std::clamp(2 * distance_.believed(), kLeastTarget, kMostTarget);
+  return manner_ == Manner::reaches ? std::max(usual, kStretchFromAfar * distance_.believed()) : usual;
 }
 
 // That is, a longer one than it would if it knew the true distance.
@@ -56,7 +58,8 @@ bool Window::may_keep_a_queue() const {
 // By a route that has grown longer. One that yields is meant to be starved by others' queues.
 bool Window::may_be_starved() const {
   const Seconds recent = distance_.shortest_of_late();
-  return manner_ == Manner::shares && recent > 1.1 * target() && recent < kMostTarget;
+  return manner_ != Manner::yields && recent > 1.1 * target() &&
+         (recent < kMostTarget || manner_ == Manner::reaches);
 }
 
 // The target, but for a moment of each period: until its own queue has gone, or a crowd's has shrunk.
@@ -73,7 +76,8 @@ void Window::note(const Sample& sample, Instant now) {
   distance_.note_at_least(sample.earliest);
   if (distance_.note_at_most(sample.latest) && kept_a_queue) emptying_until_ = now + 2 * aimed_at;
   if (now < emptying_until_) return void(size_ = double(least()));
-  if (sample.earliest > 2 * kMostTarget) best_bytes_per_s_ = 0;  // it may have become slow
+  if (sample.earliest > 2 * std::max(kMostTarget, aimed_at))
+    best_bytes_per_s_ = 0;  // it may have become slow
   best_bytes_per_s_ =
       std::max(best_bytes_per_s_, double(sample.in_flight) / std::max(sample.latest, kNear).count());
   const auto by_rule = [&](Seconds taken, Seconds target, Bytes more) {
@@ -88,8 +92,10 @@ void Window::note(const Sample& sample, Instant now) {
   allowed_ = std::max(allowed_.value_or(0), sample.earliest > target() ? fitting(sample.earliest) : size_);
 }
 
-// A router that drops packets keeps the delay short of the target. So a slow sender must heed the losses.
-void Window::note_overtaken(Instant now) {
+// A router that drops packets keeps the delay short of the target. So a slow sender must heed the losses,
+// unless there is no queue that they could come from.
+void Window::note_overtaken(Seconds packet_time, Instant now) {
+  if (packet_time < kYieldingStretch * distance_.believed() + kYieldingQueue) return;
   if (best_bytes_per_s_ > kCrawl || now - lost_at_ < shared_target()) return;
   lost_at_ = now;
   ceiling_ = size_ = std::max(double(kLeastOnSlowLink), size_ / 2);

@@ -21,9 +21,11 @@ namespace farsolve::net::pacing {
 //
 // A window that yields aims just above the empty link's round trip. So it adds little to anybody's, and
 // shrinks to α while others keep a queue.
+//
+// A client's window shares, and reaches any distance: with a T below the round trip it would shrink to α.
 class Window {
  public:
-  enum class Manner { shares, yields };
+  enum class Manner { shares, yields, reaches };
 
   static constexpr Bytes kLeast = 256 * kKiB;  // α
   static constexpr Bytes kIdle = 2 * kLeast;   // what a larger one shrinks to while it is not used
@@ -46,7 +48,7 @@ class Window {
   void forget_round_trip() { distance_.forget(); }  // the route may have changed
   void note(const Sample& sample, Instant now);
   // Bytes have arrived long after later ones, and so were probably sent again.
-  void note_overtaken(Instant now);
+  void note_overtaken(Seconds packet_time, Instant now);
   // Call it after each poll.
   void advance(Instant now);
 

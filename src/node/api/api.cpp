@@ -100,6 +100,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"GET", "/v1/may-stop", &Api::may_stop, Access::admin},
     {"GET", "/v1/estimate", &Api::estimate},
     {"PUT", "/v1/discard", &Api::discard},
+    {"GET", "/v1/transfers/{name}", &Api::transfer},
     {"POST", "/v1/workers/{name}/drain", &Api::drain, Access::admin},
     {"DELETE", "/v1/workers/{name}/drain", &Api::drain, Access::admin},
     {"DELETE", "/v1/workers/{name}", &Api::remove_worker, Access::admin},

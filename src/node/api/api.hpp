@@ -57,6 +57,7 @@ class Api {
   HttpReply doctor(const HttpRequest&);
   HttpReply discard(const HttpRequest&);
   HttpReply upgrade(const HttpRequest&);
+  HttpReply transfer(const HttpRequest&);
   HttpReply drain(const HttpRequest&);
   HttpReply remove_worker(const HttpRequest&);
   HttpReply recover(const HttpRequest&);

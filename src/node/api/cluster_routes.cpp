@@ -156,6 +156,10 @@ HttpReply Api::upgrade(const HttpRequest& request) {
                      {"active_format", worker_.members().active_format()}});
 }
 
+HttpReply Api::transfer(const HttpRequest& request) {
+  return reply_with({{"arrived", request.arrived_of(request.path[2])}});
+}
+
 HttpReply Api::drain(const HttpRequest& request) {
   const bool draining = request.method == "POST";
   const std::string key = VersionedChange::of_worker(request.path[2]);

@@ -414,9 +414,16 @@ HttpReply Api::result(const HttpRequest& request) {
   check_result_is_meant(worker_.etcd(), request, job);
   const Bytes size = job.result().size();
   const auto permit = result_memory_.acquire(request.caller.name, std::min(size, Jobs::kResultPieceSize));
-  HttpReply reply{200, "application/octet-stream", worker_.jobs().result(job).value(), permit};
-  reply.rest_size = size - reply.body.size();
-  reply.next_piece = [this, job, piece = 0]() mutable { return worker_.jobs().result(job, ++piece); };
+  const bool is_partial = request.range_from && *request.range_from < size;
+  const Bytes from = is_partial ? *request.range_from : 0, skipped = from % Jobs::kResultPieceSize;
+  Index piece = from / Jobs::kResultPieceSize;
+  const Buffer first = worker_.jobs().result(job, piece).value();
+  HttpReply reply{200, "application/octet-stream", first.slice(skipped, first.size() - skipped), permit};
+  if (is_partial)
+    reply.status = 206,
+    reply.headers = fmt::format("Content-Range: bytes {}-{}/{}\r\n", from, size - 1, size);
+  reply.rest_size = size - from - reply.body.size();
+  reply.next_piece = [this, job, piece]() mutable { return worker_.jobs().result(job, ++piece); };
   return reply;
 }
 

@@ -1,29 +1,32 @@
 #include "node/http/server.hpp"
 
 #include <poll.h>
-#include <sys/ioctl.h>
 
-#include <atomic>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/http.hpp>
+#include <charconv>
 #include <nlohmann/json.hpp>
 
-#include "core/address.hpp"
 #include "core/api/http_status.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
+#include "net/listening.hpp"
 #include "net/movers.hpp"
+#include "net/pacing/socket.hpp"
 #include "node/http/connection_table.hpp"
 #include "node/http/target.hpp"
+#include "node/http/transfers.hpp"
+#include "node/http/waiter.hpp"
 
 namespace farsolve::node {
 
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using asio::ip::tcp;
+using net::pacing::Traffic;
 using ErrorCode = boost::system::error_code;
 
 namespace {
@@ -35,80 +38,17 @@ constexpr Bytes kMaxHeadBytes = 8 * kKiB;
 constexpr Seconds kIdleTimeout{30}, kTimeoutWithStranger{10};
 // Between the further requests of all strangers together.
 constexpr Seconds kStrangersInterval{0.002};
-// A transfer holds memory that others wait for. In each such stretch it must keep the least rate, and one
-// that ends it in the longest time.
+// A transfer holds memory that others wait for. In each such stretch it must keep the least rate, and after
+// the longest time it makes way. Its client can go on from there.
 constexpr Seconds kTransferTimeout{10}, kLongestTransfer{1800};
 constexpr double kLeastBytesPerSecond = 4096;
+constexpr std::size_t kLongestName = 64;  // of a body
 // A client that is still sending would miss the reply if we hung up, so this much is read and dropped.
 constexpr Bytes kMaxDiscardedBytes = 64 * kMiB;
 
 struct Disconnected {};
 
-// Lets a fiber wait for operations on one socket, which run on the socket's thread.
-template <class Socket>
-class Waiter {
- public:
-  Waiter(Runtime& runtime, Socket& socket) : runtime_(runtime), socket_(socket) {}
-
-  // Closes the socket once fewer than `least` bytes have moved in `timeout`, or when cancelled, and then
-  // waits for the operation all the same, so that it may refer to the caller's locals.
-  template <class Start>
-  ErrorCode wait(Seconds timeout, Start start, Bytes least = 1, bool is_reading = false) {
-    moved_ = 0;
-    std::optional<ErrorCode> outcome;
-    asio::post(socket_.get_executor(), [&] {
-      start([this, &outcome](ErrorCode problem, auto...) {
-        report([&outcome, problem] { outcome = problem; });
-      });
-    });
-    const auto ended = [&] { return outcome.has_value(); };
-    try {
-      for (Bytes seen = 0; !signal_.wait_for(timeout, ended);) {
-        const Bytes before = std::exchange(seen, moved_ + (is_reading ? unread() : 0));
-        if (seen - before < least) return close_and_wait(ended), asio::error::timed_out;
-      }
-    } catch (const Cancelled&) {
-      close_and_wait(ended);
-      throw;
-    }
-    return *outcome;
-  }
-
-  // A completion condition that asks for everything, and counts what has moved.
-  auto transfer_all() {
-    return [this](ErrorCode problem, std::size_t moved) {
-      return moved_ = Bytes(moved), problem ? 0 : std::size_t(kMiB);
-    };
-  }
-
- private:
-  // A large body is read only when much of it has come.
-  Bytes unread() {
-    int bytes = 0;
-    ioctl(socket_.native_handle(), FIONREAD, &bytes);
-    return bytes;
-  }
-
-  void report(std::function<void()> note) {
-    runtime_.post([this, note = std::move(note)] { note(), signal_.notify(); });
-  }
-
-  void close_and_wait(const std::function<bool()>& ended) {
-    const Shield shield;
-    bool closed = false;
-    asio::post(socket_.get_executor(), [&] {
-      ErrorCode ignored;
-      socket_.close(ignored);
-      report([&closed] { closed = true; });
-    });
-    signal_.wait([&] { return closed && ended(); });
-  }
-
-  Runtime& runtime_;
-  Socket& socket_;
-  Signal signal_;
-  std::atomic<Bytes> moved_ = 0;
-};
+std::size_t in_large_steps(ErrorCode problem, std::size_t) { return problem ? 0 : kMiB; }
 
 std::string bearer_token(boost::beast::string_view authorization) {
   const boost::beast::string_view scheme = "Bearer ";
@@ -118,7 +58,7 @@ std::string bearer_token(boost::beast::string_view authorization) {
 
 std::string peer_of(const net::tls::Socket& socket) {
   ErrorCode ignored;
-  return socket.remote_endpoint(ignored).address().to_string();
+  return net::caller_of(socket, ignored).to_string();
 }
 
 // Matches the end of the empty line, with or without its carriage return. The parser insists on that.
@@ -138,7 +78,20 @@ struct Head {
   std::string method, target, token;
   Bytes content_length = 0;
   bool expects_permission = false, keep_alive = false;
+  std::string body_name;
+  Bytes body_offset = 0;
+  std::optional<Bytes> range_from;
 };
+
+// The count of bytes that stands between `before` and `after`, if `text` is just that.
+std::optional<Bytes> count_in(boost::beast::string_view text, const char* before = "",
+                              const char* after = "") {
+  if (!text.starts_with(before)) return std::nullopt;
+  Bytes count = 0;
+  const auto [end, problem] = std::from_chars(text.begin() + std::strlen(before), text.end(), count);
+  if (problem != std::errc() || count < 0 || std::string_view(end, text.end()) != after) return std::nullopt;
+  return count;
+}
 
 // Removes the head from the start of `bytes`, where it is whole.
 Result<Head> take_head(std::string& bytes) {
@@ -151,17 +104,33 @@ Result<Head> take_head(std::string& bytes) {
                  problem ? problem.message() : "a body needs a Content-Length");
   }
   const auto& header = parser.get();
+  const Bytes length = Bytes(parser.content_length().value_or(0));
+  const auto name = header["Transfer-Name"];
+  const std::optional<Bytes> offset =
+      header.count("Transfer-Offset") ? count_in(header["Transfer-Offset"]) : 0;
+  if (!offset || length < 0 || *offset > std::numeric_limits<Bytes>::max() - length ||
+      (*offset > 0 && name.empty()) || name.size() > kLongestName) {
+    return error(
+        Code::invalid,
+        "the request is malformed: Transfer-Offset counts bytes, of a body whose Transfer-Name has up "
+        "to {} characters",
+        kLongestName);
+  }
   return Head{.method = std::string(header.method_string()),
               .target = std::string(header.target()),
               .token = bearer_token(header[http::field::authorization]),
-              .content_length = Bytes(parser.content_length().value_or(0)),
+              .content_length = length,
               .expects_permission = boost::beast::iequals(header[http::field::expect], "100-continue"),
-              .keep_alive = header.keep_alive()};
+              .keep_alive = header.keep_alive(),
+              .body_name = std::string(name),
+              .body_offset = *offset,
+              .range_from = count_in(header[http::field::range], "bytes=", "-")};
 }
 
 // What all connections share.
 struct ServerContext {
   const HttpServer::Handler handler;
+  Transfers transfers;
   ConnectionTable table = {};
   Semaphore strangers_turn{1};
 };
@@ -178,9 +147,10 @@ class Connection {
 
   void serve(const net::tls::Context& tls) {
     try {
-      transfer(0, [&](auto done) { socket_.async_answer_handshake(tls, done); });
+      if (waiter_.wait({kTimeoutWithStranger}, [&](auto done) { socket_.async_answer_handshake(tls, done); }))
+        return;
       while (serve_one()) {
-        if (known_) continue;
+        if (is_known()) continue;
         const auto turn = server_context_.strangers_turn.acquire();
         sleep_for(kStrangersInterval);
       }
@@ -192,9 +162,10 @@ class Connection {
   // Returns whether another request may follow.
   bool serve_one() {
     // Beast's own limit counts only what one read leaves unparsed.
-    const ErrorCode problem = waiter_.wait(known_ ? kIdleTimeout : kTimeoutWithStranger, [&](auto done) {
-      asio::async_read_until(socket_, asio::dynamic_buffer(incoming_, kMaxHeadBytes), end_of_head, done);
-    });
+    const ErrorCode problem =
+        waiter_.wait({is_known() ? kIdleTimeout : kTimeoutWithStranger}, [&](auto done) {
+          asio::async_read_until(socket_, asio::dynamic_buffer(incoming_, kMaxHeadBytes), end_of_head, done);
+        });
     if (problem && problem != asio::error::not_found) return false;
     const Result<Head> head =
         problem ? error(Code::invalid, "the request is malformed: its head has over {} bytes", kMaxHeadBytes)
@@ -206,13 +177,23 @@ class Connection {
 
     unread_ = head->content_length;
     awaits_permission_ = head->expects_permission;
-    known_ = false;
+    user_.clear();
+    const bool wants_only_head = head->method == "HEAD";
     auto reply = capture([&] {
-      HttpRequest request{
-          .method = head->method, .token = head->token, .peer = peer_, .content_length = unread_};
-      request.read_body = [this] { return read(unread_); };
-      request.identify = [this](const std::string& user) {
-        known_ = true, server_context_.table.identify(connection_id_, user);
+      HttpRequest request{.method = wants_only_head ? "GET" : head->method,
+                          .token = head->token,
+                          .peer = peer_,
+                          .content_length = head->body_offset + unread_,
+                          .range_from = head->range_from};
+      std::shared_ptr<void> announced;
+      request.read_body = [&] { return read_body(head.value()); };
+      request.arrived_of = [this](const std::string& name) {
+        return server_context_.transfers.arrived({user_, name});
+      };
+      request.identify = [&](const std::string& user) {
+        if (!is_known() && !head->body_name.empty())
+          announced = server_context_.transfers.announce({user, head->body_name});
+        user_ = user, server_context_.table.identify(connection_id_, user);
       };
       request.check_client_waits = [this] { check_client_waits(); };
       parse_target(head->target, request);
@@ -220,7 +201,7 @@ class Connection {
     });
     if (unread_ <= kMaxDiscardedBytes && !awaits_permission_) discard_body();
     const bool keep_alive = head->keep_alive && unread_ == 0;
-    send(reply ? std::move(reply).value() : error_reply(reply.error()), keep_alive);
+    send(reply ? std::move(reply).value() : error_reply(reply.error()), keep_alive, wants_only_head);
     return keep_alive;
   }
 
@@ -231,54 +212,78 @@ class Connection {
     throw Failure(error(Code::unavailable, "the client closed its end of the connection before the reply"));
   }
 
+  bool is_known() const { return !user_.empty(); }
+  Instant deadline_for_body() const { return now() + (is_known() ? kLongestTransfer : kTimeoutWithStranger); }
+
   void discard_body() {
-    const Instant deadline = now() + (known_ ? kLongestTransfer : kTimeoutWithStranger);
-    while (unread_ > 0 && now() < deadline) read(std::min(unread_, (known_ ? 64 : 16) * kKiB));
+    for (const Instant deadline = deadline_for_body(); unread_ > 0 && now() < deadline;) {
+      if (fill(Buffer::allocate(std::min(unread_, (is_known() ? 64 : 16) * kKiB)), deadline))
+        throw Disconnected();
+    }
   }
 
-  Buffer read(Bytes size) {
-    if (std::exchange(awaits_permission_, false)) write("HTTP/1.1 100 Continue\r\n\r\n", {}, 0);
-    const Buffer body = Buffer::allocate(size);
-    asio::mutable_buffer rest(body.data(), size);
+  Buffer read_body(const Head& head) {
+    const Transfers::Source source{[this](const Buffer& into) { return fill(into, deadline_for_body()); },
+                                   [this] { waiter_.interrupt(); }};
+    if (head.body_offset > 0 || (is_known() && !head.body_name.empty())) {
+      const auto body = server_context_.transfers.receive({user_, head.body_name}, head.body_offset + unread_,
+                                                          head.body_offset, source);
+      return body ? *body : throw Disconnected();
+    }
+    const Buffer body = Buffer::allocate(unread_);
+    return source.fill(body) ? throw Disconnected() : body;
+  }
+
+  // Returns how far it has come, if the connection is cut.
+  std::optional<Bytes> fill(const Buffer& body, Instant deadline) {
+    if (std::exchange(awaits_permission_, false) && !write("HTTP/1.1 100 Continue\r\n\r\n", {}, deadline))
+      return 0;
+    asio::mutable_buffer rest(body.data(), body.size());
     const std::size_t buffered = asio::buffer_copy(rest, asio::buffer(incoming_));
     incoming_.erase(0, buffered);
     rest += buffered;
     const auto read_rest = [&](auto done) {
       socket_.expect(Bytes(rest.size()));
-      asio::async_read(socket_, rest, waiter_.transfer_all(), done);
+      asio::async_read(socket_, rest, in_large_steps, done);
     };
-    if (rest.size() > 0) transfer(size, read_rest, true);
-    unread_ -= size;
-    return body;
+    if (rest.size() > 0 && !transfer(&Traffic::received, deadline, read_rest))
+      return Bytes(buffered) + waiter_.moved();
+    unread_ -= body.size();
+    return std::nullopt;
   }
 
-  void send(HttpReply reply, bool keep_alive) {
-    const Bytes size = reply.body.size() + reply.rest_size;
+  void send(HttpReply reply, bool keep_alive, bool only_head = false) {
+    const Instant deadline = now() + kLongestTransfer;
     const std::string phrase(http::obsolete_reason(http::int_to_status(reply.status)));
-    write(
+    const std::string head =
         fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n{}{}\r\n",
-                    reply.status, phrase, reply.content_type, size, keep_alive ? "keep-alive" : "close",
-                    reply.status == 401 ? "WWW-Authenticate: Bearer\r\n" : "", reply.headers),
-        std::exchange(reply.body, {}).view(), size);
+                    reply.status, phrase, reply.content_type, reply.body.size() + reply.rest_size,
+                    keep_alive ? "keep-alive" : "close",
+                    reply.status == 401 ? "WWW-Authenticate: Bearer\r\n" : "", reply.headers);
+    if (only_head) reply.body = {}, reply.rest_size = 0;
+    if (!write(head, std::exchange(reply.body, {}).view(), deadline)) throw Disconnected();
     while (reply.rest_size > 0) {
       const auto piece = reply.next_piece();
-      if (!piece) throw Disconnected();
-      write({}, piece->view(), size);
+      if (!piece || now() > deadline || !write({}, piece->view(), deadline)) throw Disconnected();
       reply.rest_size -= piece->size();
     }
   }
 
-  // `size` is that of the whole body, which sets the least rate.
-  void write(std::string_view head, std::string_view body, Bytes size) {
+  bool write(std::string_view head, std::string_view body, Instant deadline) {
     const std::array pieces = {asio::buffer(head), asio::buffer(body)};
-    transfer(size, [&](auto done) { asio::async_write(socket_, pieces, waiter_.transfer_all(), done); });
+    return transfer(&Traffic::acknowledged, deadline,
+                    [&](auto done) { asio::async_write(socket_, pieces, in_large_steps, done); });
   }
 
+  // The kernel is asked how far it has come, since it wakes us only for much.
   template <class Start>
-  void transfer(Bytes size, Start start, bool is_reading = false) {
-    const double rate = std::max(kLeastBytesPerSecond, double(size) / kLongestTransfer.count());
-    if (waiter_.wait(kTransferTimeout, start, Bytes(rate * kTransferTimeout.count()), is_reading))
-      throw Disconnected();
+  bool transfer(Bytes Traffic::*count, Instant deadline, Start start) {
+    const auto moved = [&] { return net::pacing::traffic_of(socket_.lowest_layer().native_handle()).*count; };
+    const auto keeps_pace = [&, seen = moved()]() mutable {
+      const Bytes before = std::exchange(seen, moved());
+      return double(seen - before) >= kLeastBytesPerSecond * kTransferTimeout.count() && now() < deadline;
+    };
+    return !waiter_.wait({kTransferTimeout, keeps_pace}, start);
   }
 
   net::tls::Stream& socket_;
@@ -289,16 +294,13 @@ class Connection {
   std::string incoming_;
   Bytes unread_ = 0;  // of the current request's body
   bool awaits_permission_ = false;
-  bool known_ = false;  // the latest request had a good token
+  std::string user_;  // of the latest request, if it had a good token
 };
 
-tcp::acceptor listen_on(asio::io_context& io, const Address& address) {
-  const HostAndPort where = split_address(address).value();
-  try {
-    return {io, *tcp::resolver(io).resolve(where.host, std::to_string(where.port)).begin()};
-  } catch (const boost::system::system_error& problem) {
-    throw Failure(error(Code::failed, "cannot serve the API on {}: {}", address, problem.what()));
-  }
+net::Acceptor listen_on(asio::io_context& io, const Address& address) try {
+  return net::listen_at(io, address);
+} catch (const boost::system::system_error& problem) {
+  throw Failure(error(Code::failed, "cannot serve the API on {}: {}", address, problem.what()));
 }
 
 }  // namespace
@@ -312,10 +314,11 @@ HttpReply error_reply(const Error& error) {
 
 class HttpServer::State {
  public:
-  State(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler, Index threads)
+  State(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler, Index threads,
+        Bytes room_for_cut_bodies)
       : runtime_(runtime),
         tls_(std::move(tls)),
-        server_context_{std::move(handler)},
+        server_context_{std::move(handler), {runtime, room_for_cut_bodies}},
         movers_(std::max<Index>(threads, 1)),
         acceptor_(listen_on(movers_.next(), address)),
         scope_(runtime) {
@@ -329,7 +332,7 @@ class HttpServer::State {
     for (;;) {
       const auto permit = connections_.acquire();
       const auto socket = std::make_shared<net::tls::Stream>(movers_.next());
-      if (waiter.wait(kForever, [&](auto done) { acceptor_.async_accept(socket->lowest_layer(), done); })) {
+      if (waiter.wait({kForever}, [&](auto done) { acceptor_.async_accept(socket->lowest_layer(), done); })) {
         sleep_for(Seconds(0.1));  // out of descriptors, most likely
         continue;
       }
@@ -363,7 +366,7 @@ class HttpServer::State {
   const net::tls::Context tls_;
   ServerContext server_context_;
   net::Movers movers_;
-  tcp::acceptor acceptor_;
+  net::Acceptor acceptor_;
   Semaphore connections_{kMaxConnections + kMaxLeaving};
   std::vector<ConnectionTable::ConnectionId> gone_;
   std::map<ConnectionTable::ConnectionId, Scope> fibers_;
@@ -371,8 +374,9 @@ class HttpServer::State {
 };
 
 HttpServer::HttpServer(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler,
-                       Index threads)
-    : state_(std::make_unique<State>(runtime, address, std::move(tls), std::move(handler), threads)) {}
+                       Index threads, Bytes room_for_cut_bodies)
+    : state_(std::make_unique<State>(runtime, address, std::move(tls), std::move(handler), threads,
+                                     room_for_cut_bodies)) {}
 
 HttpServer::~HttpServer() = default;
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,11 +19,14 @@ struct HttpRequest {
   std::string method;
   std::vector<std::string> path;  // its segments, unescaped
   std::map<std::string, std::string> query;
-  std::string token;  // of "Authorization: Bearer"
-  std::string peer;   // the client's IP address
-  Bytes content_length = 0;
+  std::string token;                // of "Authorization: Bearer"
+  std::string peer;                 // the client's IP address
+  Bytes content_length = 0;         // of the whole body, of which an earlier request may have brought a part
+  std::optional<Bytes> range_from;  // of "Range: bytes=N-"
   // The body stays in the network until this is called, so a handler can first find room for it.
   std::function<Buffer()> read_body;
+  // How much of the body of this name is here, from the same user's requests that were cut. See Transfers.
+  std::function<Bytes(const std::string& name)> arrived_of = [](const std::string&) { return 0; };
   // Says whose the connection is, so that a flood of strangers or of another user cannot displace it.
   std::function<void(const std::string& user)> identify = [](const std::string&) {};
   // Throws Failure if the client has hung up, for it may have repeated the request elsewhere and gone on.
@@ -39,7 +43,7 @@ struct HttpReply {
   std::string content_type;
   Buffer body;
   std::shared_ptr<void> held_until_sent = {};
-  std::string_view headers = {};  // more of them, each with its line's end
+  std::string headers = {};  // more of them, each with its line's end
   // A long body goes on in pieces. If one cannot be had, the client sees the connection break.
   Bytes rest_size = 0;
   std::function<Result<Buffer>()> next_piece = {};
@@ -48,7 +52,8 @@ struct HttpReply {
 HttpReply error_reply(const Error& error);
 
 // HTTP/1.1 with a fiber for each connection, and `threads` that move their bytes. It bounds the number
-// of connections, the size of headers and the slowness of clients. Make and destroy it in a fiber.
+// of connections, the size of headers and the slowness of clients. HEAD is handled as GET. Make and destroy
+// it in a fiber.
 class HttpServer {
  public:
   // A Failure that it throws becomes the reply.
@@ -56,7 +61,7 @@ class HttpServer {
 
   // Throws Failure if it cannot listen.
   HttpServer(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler,
-             Index threads = 1);
+             Index threads = 1, Bytes room_for_cut_bodies = 32 * kMiB);
   ~HttpServer();
 
  private:

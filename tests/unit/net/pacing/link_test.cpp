@@ -46,9 +46,9 @@ class Bottleneck {
     Distance::wall_clock_lead = [] { return Seconds(0); };
   }
 
-  Process& add(Index connections, Index processes = 1) {
+  Process& add(Index connections, Index processes = 1, Window::Manner manner = Window::Manner::shares) {
     for (Index p = 0; p < processes; ++p) {
-      const auto link = std::make_shared<Link>();
+      const auto link = std::make_shared<Link>(manner);
       processes_.emplace_back();
       for (Index c = 0; c < connections; ++c) processes_.back().peers.emplace_back(link, round_trip + wait());
     }
@@ -135,6 +135,17 @@ TEST(Pacing, OneConnectionFillsAnyLink) {
       link.run(0.1 + (is_fullest ? 21 : 15) * round_trip_s);
       EXPECT_GT(link.run(5).use, 0.98) << mbit << " Mbit/s, " << round_trip_s << " s";
     }
+  }
+}
+
+TEST(Pacing, AClientFillsALineOfAnyLength) {
+  for (const double round_trip_s : {0.03, 0.5, 0.65, 1.5}) {
+    Bottleneck link(5, Seconds(round_trip_s));
+    link.add(4, 4, Window::Manner::reaches);  // its windows for four sites
+    link.run(5 + 30 * round_trip_s);
+    const auto steady = link.run(30);
+    EXPECT_GT(steady.use, 0.9) << round_trip_s;
+    EXPECT_LT(steady.longest_wait.count(), 0.4 + round_trip_s) << round_trip_s;
   }
 }
 
