@@ -15,13 +15,16 @@ HEAVY = {
     "*/test_lab_links.py::*": 4,
     "*/test_bench*.py::*": 4,
     "*/test_bulk_traffic.py::*": 4,
-    "*/test_crowds.py::*": 6,
+    "*/test_crowds.py::*": 8,
     "*/test_queue.py::*": 5,
     "*test_small_jobs_end_beside_a_long_one*": 8,  # a starved worker loses its tiles (journal/3001)
     "*/test_rolling_restart.py::*": 4,
 }
-# A client starts threads by the cores that it sees, and each has buffers. Fewer would make these easier.
-SEE_EVERY_CORE = ["*::*memory*", "*::*holds_at_most*"]
+# These take their cores like any other, but are not confined to them.
+SEE_EVERY_CORE = [
+    "*::*memory*", "*::*holds_at_most*",  # a client has buffers for each core, so fewer would be easier
+    "*crowd*", "*test_every_promise_holds_under_load*",  # they play many machines' clients
+]
 # They are about disks, or about memory, to which the kernel would count the files of a tmpfs.
 ON_DISK = ["*::*disk*", "*::*memory*", "*/test_bad_machines.py::*", "*/test_doctor.py::*",
            "*/test_flushed_blocks.py::*", "*/test_memory.py::*", "*/test_no_room*.py::*",
