@@ -98,8 +98,9 @@ bool has_two(const Numbers& numbers, const auto& counts) {
 // digits.
 double error_as_print(const Numbers& numbers, int digits) {
   const auto is_fraction = [&](const Number& one) { return one.digits <= digits && one.last_place < 0; };
+  const int padded = digits + (digits < 6 ? 2 : 1);  // a few short whole numbers often end in one zero
   const auto is_padded = [&](const Number& one) {
-    return one.digits >= digits - 1 && one.digits <= digits && one.digits + one.last_place > digits;
+    return one.digits >= digits - 1 && one.digits <= digits && one.digits + one.last_place >= padded;
   };
   return digits <= kMostDigits && (std::ranges::any_of(numbers, is_fraction) || has_two(numbers, is_padded))
              ? error_of(digits)
@@ -216,7 +217,12 @@ MatrixRounding rounding_of_entries(std::span<const double> entries) {
   const Numbers numbers = numbers_in(entries);
   if (numbers.empty()) return {};
   const int digits = std::ranges::max(numbers, {}, &Number::digits).digits;
-  if (!has_two(numbers, [](const Number& one) { return one.digits >= kFewestDigits; })) return {};
+  if (!has_two(numbers, [](const Number& one) { return one.digits >= kFewestDigits; })) {
+    const auto has_three = [](const Number& one) { return one.digits == 3; };
+    return {.may_have_three_digits =
+                error_as_print(numbers, 3) > 0 &&
+                magnitudes_of(numbers, kEnoughForAFactor, has_three).size() >= kManyNumbers};
+  }
   const double singles = share_of_singles(numbers);
   return {std::max(error_as_print(numbers, digits), singles == 1 ? kSingleError : 0),
           std::max({print_of_most(numbers).error, error_behind_a_factor(numbers),

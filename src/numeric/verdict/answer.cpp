@@ -488,8 +488,9 @@ class Search {
   // Rounding may have left no trace in the numbers, and then only their owner knows.
   void warn_of_digits_needed() {
     const EntryErrors& errors = system_.entry_errors;
-    if (answer_.digits_needed <= kUsualDigits || errors.scrutiny == Scrutiny::none ||
-        !answer_.warning.empty())
+    // The bound asks for four of nearly any matrix.
+    const int trusted = look_.rounding().may_have_three_digits ? 4 : kUsualDigits;
+    if (answer_.digits_needed <= trusted || errors.scrutiny == Scrutiny::none || !answer_.warning.empty())
       return;
     answer_.warning = fmt::format(
         "x can be trusted only if the entries are good to {} digits. If they may have been rounded to fewer, "

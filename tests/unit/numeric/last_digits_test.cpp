@@ -33,6 +33,8 @@ TEST(DigitsOfEntries, ShowNothingIfTheyAreAllThereOrWholeOrFewOrOneIsTyped) {
   EXPECT_EQ(of_all(printed("{:.18e}", computed)), 0);
   EXPECT_EQ(of_all(printed("{}", [](int k) { return 12345. * k; })), 0);
   EXPECT_EQ(of_all({1234, 4321, 1e20}), 0);
+  EXPECT_EQ(of_all({1, 715, 5005, 11440, 24310, 48620}), 0);  // of Pascal's triangle
+  EXPECT_EQ(of_all({-12340, 24680, 49360}), 0);
   EXPECT_EQ(of_all(printed("{:.3f}", computed)), 0);
   EXPECT_EQ(of_all(printed("{:.6f}", [](int k) { return k % 2 ? 1.0001 : k / 2.; })), 0);
 }

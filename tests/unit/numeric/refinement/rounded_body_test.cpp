@@ -44,6 +44,14 @@ TEST(RoundedNumbers, DoNotHoldAFloatingBody) {
   }
 }
 
+TEST(RoundedNumbers, OfThreeDigitsCountAsExactButDoNotHoldABodyInSilence) {
+  for (const char* form : {"{:.3f}", "{:.2e}"}) {
+    expect_no_silence(form, [&](std::uint64_t seed) {
+      return saved_as(form, Problem("unsupported-balanced", order_for(seed), seed));
+    });
+  }
+}
+
 TEST(RoundedNumbers, OfAHeldBodyAreSolved) {
   for (const char* form : {"single", "{:g}"}) {
     for (const char* family : {"dam", "bridge", "thin-walled"}) {
