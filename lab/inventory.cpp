@@ -1,6 +1,5 @@
 #include "lab/inventory.hpp"
 
-#include <arpa/inet.h>
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
@@ -34,9 +33,7 @@ bool is_host(const std::string& text) {
   const auto fits_a_name = [](unsigned char c) {
     return std::isalnum(c) || c == '.' || c == '-' || c == '_';
   };
-  in6_addr address;
-  return (!text.empty() && std::ranges::all_of(text, fits_a_name)) ||
-         ::inet_pton(AF_INET6, text.c_str(), &address) == 1;
+  return !text.empty() && std::ranges::all_of(text, fits_a_name);
 }
 
 Inventory read_inventory(const std::filesystem::path& file) {
@@ -54,7 +51,7 @@ Inventory read_inventory(const std::filesystem::path& file) {
     for (const toml::node& host : *hosts) {
       if (!is_host(host.ref<std::string>())) {
         reject(file,
-               fmt::format("'{}' in site {} is not a host; give a name or an IP address, without a port",
+               fmt::format("'{}' in site {} is not a host; give a name or an IPv4 address, without a port",
                            host.ref<std::string>(), site.str()));
       }
       inventory.hosts_by_site[std::string(site.str())].push_back(host.ref<std::string>());

@@ -197,7 +197,7 @@ def test_a_site_with_most_of_the_workers_is_refused_at_first_and_later(scratch: 
     assert init(scratch, hosts).code == BAD_INPUT and files(scratch) == before
 
 
-@pytest.mark.parametrize("host", ["n2:7000", "10.0.0.9:22", "https://n2", "root@n2", "n2, n3", ""])
+@pytest.mark.parametrize("host", ["n2:7000", "10.0.0.9:22", "https://n2", "root@n2", "n2, n3", "", "fd00::2"])
 def test_what_is_not_a_host_is_refused(scratch: Path, host: str) -> None:
     reply = init(scratch, ["n1", host])
     assert reply.code == BAD_INPUT and f"'{host}' in site north is not a host" in reply.stderr
