@@ -121,7 +121,8 @@ class Reading {
              first == 0 ? "first" : "second", first + 2, first + 1, cols);
     }
     for (Index k = first + 1; k < cols; ++k) {
-      if (!has_only_labels(k) && !(counts_[k] && rows >= kFewestToTell)) continue;
+      if (!has_only_labels(k) && !(counts_[k] && rows >= kFewestToTell) && !stands_out_as_numbering(k))
+        continue;
       refuse(*file_,
              "has a column {} that may only number its rows; name those that hold the numbers, as in "
              "{}:columns={}-{}, which keeps it",
@@ -243,6 +244,12 @@ class Reading {
     return column < std::ssize(heads_labels_) && heads_labels_[column] && is_whole_[column];
   }
 
+  // Labels seldom follow numbers, so that takes more rows, and fractions in another column.
+  bool stands_out_as_numbering(Index column) const {
+    return column < std::ssize(leading_) && leading_[column].is_possible() && rows >= 2 * kFewestToTell &&
+           std::ranges::count(is_whole_, false) > 0;
+  }
+
   bool first_row_may_be_a_heading(Wanted role) const {
     if (cols > 1) {
       Numbering numbering;
@@ -353,7 +360,7 @@ class Reading {
     if (const Index due = columns_ ? columns_->last - columns_->first + 1 : cols; std::ssize(row) != due)
       refuse(*file_, "has {} numbers on line {}, where {} are due; write 0 in an empty cell", row.size(),
              line_, due);
-    for (std::size_t k = 0; k < leading_.size() && k + 1 < row.size(); ++k) leading_[k].add(row[k]);
+    for (std::size_t k = 0; k < leading_.size() && k < row.size(); ++k) leading_[k].add(row[k]);
     last_ = row[0].real;
     if (rows == 2) second_ = last_;
     if (rows == 1) first_row_ = row, counts_.assign(row.size(), true), is_whole_ = counts_;
@@ -361,7 +368,7 @@ class Reading {
       const double first = first_row_[k].real;
       if ((first != 0 && first != 1) || row[k].real != first + double(rows - 1) || row[k].imaginary)
         counts_[k] = false;
-      if (row[k].real != std::floor(row[k].real)) is_whole_[k] = false;
+      if (row[k].real != std::floor(row[k].real) || row[k].imaginary) is_whole_[k] = false;
     }
   }
 
@@ -396,7 +403,7 @@ class Reading {
   bool has_ungrouped_pair_ = false, has_sure_pair_ = false, has_whole_part_ = false, has_bare_cell_ = false;
   NumberLengths lengths_;
   bool ends_in_a_number_ = false;
-  std::array<Numbering, 2> leading_;
+  std::array<Numbering, 16> leading_;
   std::vector<CellValue> first_row_;
   double second_ = 0, last_ = 0;                        // in the first column
   std::vector<bool> counts_, is_whole_, heads_labels_;  // for each column

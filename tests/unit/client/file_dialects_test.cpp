@@ -122,6 +122,16 @@ TEST(Tables, TheNumbersOfNodesMayHaveGapsAndComeInAnyOrder) {
   EXPECT_EQ(read("load,wind at node\n0.5,7\n1.5,7\n2.5,3\n"), "0.5 7; 1.5 7; 2.5 3");
 }
 
+TEST(Tables, NodesInALaterColumnAreNoLoadCase) {
+  const std::string last = "0.5,310\n1.5,120\n2.5,455\n3.5,17\n4.5,98\n5.5,260\n";
+  EXPECT_THAT(read(last, "delimiter=comma"), HasSubstr("column 2 that may only number"));
+  EXPECT_EQ(read(last, "delimiter=comma,columns=1"), "0.5; 1.5; 2.5; 3.5; 4.5; 5.5");
+  EXPECT_THAT(read(last, "delimiter=comma,columns=1-2"), testing::StartsWith("0.5 310; 1.5 120"));
+  EXPECT_THAT(read("1 5 0.5\n2 5 1.5\n1 9 2.5\n2 9 3.5\n1 2 4.5\n2 2 5.5\n"),
+              HasSubstr("column 2 that may only number"));
+  EXPECT_THAT(read("0 310\n0 120\n7 455\n0 17\n0 98\n0 260\n"), testing::StartsWith("0 310; 0 120"));
+}
+
 TEST(Tables, NodesAreNoLoadCaseWhenEachLineIsOne) {
   const std::string text = "310,120,455\n0.5,1.5,2.5\n";
   EXPECT_THAT(read(text, "order=F"), HasSubstr("skip=1 to its name to leave that out, or skip=0"));
