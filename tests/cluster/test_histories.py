@@ -82,3 +82,23 @@ def test_a_forced_recovery_needs_the_key_and_revives_no_token(new_cluster: NewCl
     assert token["suspended"]
     cluster.ask("token", "renew", "bob", token["id"], expires="never")
     assert bob.ask("whoami")["name"] == "bob"
+
+
+def test_one_voters_old_disk_does_not_vouch_for_a_majority_of_the_workers(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4)
+    voters, absent = cluster.voters(), cluster.workers()[0]
+
+    def cut_power_with_a_worker_lost() -> None:
+        cluster.kill(*voters, *cluster.workers())
+        cluster.restart(*voters, *cluster.workers()[1:])
+
+    cluster.kill(voters[0], absent)
+    cluster.wipe(*voters[1:])
+    cluster.restart(*voters)
+    for is_first in (True, False):
+        wait_until(lambda: f"--without {absent}`" in cluster.run("recover", timeout=5).stderr, "the advice")
+        assert cluster.run("list", timeout=5).code == 3
+        cut_power_with_a_worker_lost() if is_first else cluster.restart(absent)
+    wait_until(lambda: cluster.run("list", timeout=5).code == 0, "the recovery")
+    cut_power_with_a_worker_lost()
+    wait_until(lambda: cluster.run("list", timeout=5).code == 0, "a recovery without that worker")

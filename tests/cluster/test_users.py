@@ -406,9 +406,12 @@ def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: Ne
     for via in lonely, cluster.workers()[-1]:
         assert ann.run("status", "model", via=via, timeout=3).code == UNAVAILABLE
     cluster.restart(*cluster.voters())
-    assert wait_until(lambda: {boss.run("recover", via=lonely).code} - {UNAVAILABLE}, "the recovery") == {0}
+    order = ("recover", "--without", lonely, "--key", cluster.folder / "ca.key")
+    assert wait_until(lambda: {boss.run(*order, via=lonely).code} - {UNAVAILABLE}, "the recovery") == {0}
+    boss.ask("token", "renew", "ann", boss.ask("token", "list", "ann")["tokens"][0]["id"], expires="never")
     ann.finish("model", system)
-    assert bob.run("status", "model").code == NOT_ALLOWED
+    assert "revoked; ask an admin" in (refusal := bob.run("status", "model")).stderr
+    assert refusal.code == NOT_ALLOWED
     assert boss.ask("audit", user="bob")["entries"][0]["request"] == "POST /v1/jobs/model/submit"
 
 

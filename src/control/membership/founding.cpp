@@ -8,6 +8,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/membership/doubt.hpp"
+#include "control/voter/published_seed.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
@@ -168,7 +169,9 @@ Status Founder::attempt(const Orders& given, const Restore& restore) {
                                   {kFences.all()},
                                   {kWorkers.all()},
                                   {kJobs.all(), 1},
-                                  {KeyRange::only(kPulseKey)}};
+                                  {KeyRange::only(kPulseKey)},
+                                  {KeyRange::only(kSeedJudgedKey)},
+                                  {KeyRange::only(kSeedMayBeStaleKey)}};
     const Outcome seen = etcd_.commit({.reads = reads}).value();
     const bool is_founded = is_founded_on(seen.cluster, generation_in(seen.single(0)));
     const Orders orders = remaining(given, rows_in(seen.reads[2]), is_founded);
@@ -235,6 +238,7 @@ Survey Founder::survey(const Outcome& seen, const Orders& orders) {
   survey.generation = generation_in(seen.single(0));
   survey.listed = rows_in(seen.reads[2]);
   survey.lists_jobs = !seen.reads[3].empty();
+  survey.seed_may_be_stale = seed_may_be_stale(seen.single(5), seen.single(6), seen.cluster);
   const Roster roster = roster_of(survey.listed, {});
   Names asked = Electorate(roster).all_but({});
   asked.insert(orders.imports.begin(), orders.imports.end());
@@ -392,6 +396,7 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
   generation.set_active_format(generation.least_format());  // the keepers have it on disk
   const Transaction declare{.conditions = {fence.condition()},
                             .puts = {{kGenerationKey, encode_generation(generation)}, {fence.key(), ""}},
+                            .erasures = {KeyRange::only(kSeedMayBeStaleKey)},
                             .reads = {{KeyRange::only(kGenerationKey)}}};
   const Outcome declared = etcd_.commit(declare).value();
   if (declared.cluster != fence.cluster || declared.single(0).value != declare.puts[0].value)

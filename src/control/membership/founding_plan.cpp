@@ -230,7 +230,9 @@ bool was_left_for(const pb::Standing& one, const pb::Standing& other, const Surv
 // After a power cut their keys may lack the last moments, and so a whole founding.
 bool voters_vouch_for_roster(const Survey& survey) {
   const pb::Generation& generation = survey.generation;
-  if (generation.vouches() || is_founded_on(survey.cluster, generation)) return true;
+  if (is_founded_on(survey.cluster, generation)) return true;
+  if (survey.seed_may_be_stale) return false;
+  if (generation.vouches()) return true;
   if (generation.line().empty()) return survey.hints_are_current && survey.lists_jobs;  // data format 1 or 2
   return survey.hints_are_current || descends_from(survey.latest.root().line(), last_of(generation.line()));
 }

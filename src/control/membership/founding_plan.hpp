@@ -6,7 +6,8 @@
 // Whether a generation can be founded, on what, and with whom. No I/O. The invariants:
 //
 // 1. The witnesses must prove that they are the latest. A worker is removed while it is down, so its own disk
-//    cannot. A majority is proof only beside the voters' keys. Without those it takes every member's disk.
+//    cannot. A majority is proof only beside the keys of half of the voters. Otherwise it takes every
+//    member's disk.
 // 2. Only an operator does without that proof. No token is then known to be valid, so the order needs the key
 //    of the cluster's authority.
 namespace farsolve::control {
@@ -34,6 +35,7 @@ struct Survey {
   pb::Standing latest;  // of the answers, but not of an import; whole
   // etcd's keys are a part of the history of `latest`'s generation, or of a later one.
   bool hints_are_current = false;
+  bool seed_may_be_stale = false;    // see published_seed.hpp
   std::map<Ballot, Roster> rosters;  // by root, if disks of several histories answer
 };
 

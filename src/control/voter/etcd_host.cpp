@@ -11,6 +11,7 @@
 #include "control/voter/database_check.hpp"
 #include "control/voter/database_space.hpp"
 #include "control/voter/old_database.hpp"
+#include "control/voter/published_seed.hpp"
 #include "control/voter/published_sites.hpp"
 #include "control/voter/voter_certificates.hpp"
 #include "control/voter/voter_releases.hpp"
@@ -76,6 +77,7 @@ void EtcdHost::run(const Start& start) {
     beside.spawn([&] { follow_format(*connect_to_etcd(loop_, config_), config_.name); });
     beside.spawn([&] {
       const auto etcd = connect_to_etcd(loop_, config_);
+      publish_seed(*etcd, start.charter.seed().may_be_stale());
       publish_sites(*etcd, config_.sites());
       if (config_.tls.certificate.empty()) return;
       publish_expiry(*etcd, config_.name, net::tls::expiry_of(config_.tls.certificate));
