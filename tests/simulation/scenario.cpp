@@ -4,7 +4,7 @@
 #include <array>
 #include <map>
 
-#include "node/uploads/submission.hpp"
+#include "node/saving/submission.hpp"
 #include "scheduler/memory_model.hpp"
 
 namespace farsolve::simulation {

@@ -8,7 +8,7 @@
 #include "core/api/parts.hpp"
 #include "job/held/held_solves.hpp"
 #include "node/api/api.hpp"
-#include "node/uploads/pinning.hpp"
+#include "node/saving/pinning.hpp"
 
 namespace farsolve::node {
 namespace {

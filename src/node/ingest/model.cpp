@@ -4,9 +4,9 @@
 
 #include "core/api/run.hpp"
 #include "core/runtime/log.hpp"
+#include "node/ingest/model_input.hpp"
 #include "node/ingest/uploads.hpp"
-#include "node/uploads/model_input.hpp"
-#include "node/uploads/stored_input.hpp"
+#include "node/saving/stored_input.hpp"
 
 namespace farsolve::node {
 namespace {

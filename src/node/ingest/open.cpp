@@ -10,10 +10,10 @@
 #include "core/api/whole.hpp"
 #include "core/probe.hpp"
 #include "node/ingest/marks.hpp"
+#include "node/ingest/patched_input.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
-#include "node/uploads/homes.hpp"
-#include "node/uploads/patched_input.hpp"
+#include "node/pieces/homes.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::node {

@@ -9,7 +9,7 @@
 #include "core/probe.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
-#include "node/uploads/homes.hpp"
+#include "node/pieces/homes.hpp"
 #include "numeric/last_digits.hpp"
 
 namespace farsolve::node {

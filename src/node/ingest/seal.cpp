@@ -13,14 +13,14 @@
 #include "core/validation.hpp"
 #include "matrix/patches/chain.hpp"
 #include "node/ingest/marks.hpp"
+#include "node/ingest/patched_input.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/lasting_keys.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/jobs/upload_expiry.hpp"
-#include "node/uploads/acknowledger.hpp"
-#include "node/uploads/patched_input.hpp"
-#include "node/uploads/stored_input.hpp"
+#include "node/saving/acknowledger.hpp"
+#include "node/saving/stored_input.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::node {

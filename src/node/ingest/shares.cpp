@@ -4,8 +4,8 @@
 #include "core/api/run.hpp"
 #include "core/validation.hpp"
 #include "node/jobs/shape.hpp"
-#include "node/uploads/assembler.hpp"
-#include "node/uploads/homes.hpp"
+#include "node/pieces/assembler.hpp"
+#include "node/pieces/homes.hpp"
 
 namespace farsolve::node {
 namespace {

@@ -6,7 +6,7 @@
 #include "core/directory.hpp"
 #include "core/runtime/rpc.hpp"
 #include "farsolve/assembly.pb.h"
-#include "node/uploads/staged_pieces.hpp"
+#include "node/pieces/staged_pieces.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {

@@ -23,7 +23,7 @@
 #include "node/jobs/jobs.hpp"
 #include "node/jobs/records.hpp"
 #include "node/jobs/required_data.hpp"
-#include "node/uploads/acknowledger.hpp"
+#include "node/saving/acknowledger.hpp"
 #include "node/worker/coordinator_monitor.hpp"
 #include "node/worker/delegation.hpp"
 #include "node/worker/overview.hpp"

@@ -8,7 +8,7 @@
 #include "store/coding/block.hpp"
 #include "store/coding/cluster_map.hpp"
 
-// How safe an open upload is: its parts, and the stripes of its pieces (node/uploads/piece_parity.hpp).
+// How safe an open upload is: its parts, and the stripes of its pieces (node/pieces/piece_parity.hpp).
 namespace farsolve::store {
 
 class Peers;

@@ -4,7 +4,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "farsolve/control.pb.h"
-#include "node/uploads/claims.hpp"
+#include "node/room/claims.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {

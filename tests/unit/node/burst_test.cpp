@@ -1,6 +1,6 @@
 #include "control/jobs/provisional.hpp"
 #include "core/probe.hpp"
-#include "node/uploads/acknowledger.hpp"
+#include "node/saving/acknowledger.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {

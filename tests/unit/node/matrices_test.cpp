@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "control/etcd/keys.hpp"
-#include "node/uploads/pinning.hpp"
+#include "node/saving/pinning.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {

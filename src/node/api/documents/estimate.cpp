@@ -5,7 +5,7 @@
 #include "diagnostics/predictor.hpp"
 #include "node/api/documents/requests.hpp"
 #include "node/jobs/admission.hpp"
-#include "node/uploads/homes.hpp"
+#include "node/pieces/homes.hpp"
 #include "scheduler/ladder.hpp"
 #include "scheduler/schedule.hpp"
 

@@ -8,7 +8,7 @@
 #include "core/api/parts.hpp"
 #include "farsolve/store.pb.h"
 #include "node/jobs/matrix_keeper.hpp"
-#include "node/uploads/piece_keeper.hpp"
+#include "node/pieces/piece_keeper.hpp"
 #include "node/worker/drain_mark.hpp"
 #include "store/coding/plan.hpp"
 
