@@ -20,6 +20,7 @@ So where it would cause a warning, two solves find the most sensitive row and it
 
 Only the two families with penalty ties still warn. `dam` at n = 12,000 needs seven by the norms.
 
-**Three digits.** Such entries count as exact, as typed ones are. A cantilever that was printed so got an x that was all error, and needed only seven digits, so it had no warning. Where A has many different numbers of three digits, the warning now comes from five on. A load case that reuses the verdict does not repeat it.
+**Prints that count as exact.** Entries of three digits count as exact, as typed ones are, and so do whole numbers like 16310. Cantilevers that were printed so got an x that was up to 228% off, and needed only seven digits, so they had no warning.
+Where the numbers could be a print of d digits, the warning now comes from d + 2 on. Asking for many different numbers first missed beams of equal members. A load case that reuses the verdict does not repeat this warning.
 
 **What it costs.** A load case whose bound is over seven takes two more solves, which were not timed. Large random matrices warn, and rightly so in the worst case: at n = 1,000 they need seven digits.

@@ -94,17 +94,18 @@ bool has_two(const Numbers& numbers, const auto& counts) {
                      [&](const Number& one) { return counts(one) && one.magnitude != first->magnitude; });
 }
 
-// That of a print with so many digits. Whole numbers show none, unless zeros stand in place of further
-// digits.
-double error_as_print(const Numbers& numbers, int digits) {
+// Whole numbers look like no print, unless two have so many zeros in place of further digits.
+bool may_be_a_print(const Numbers& numbers, int digits, int zeros) {
   const auto is_fraction = [&](const Number& one) { return one.digits <= digits && one.last_place < 0; };
-  const int padded = digits + (digits < 6 ? 2 : 1);  // a few short whole numbers often end in one zero
   const auto is_padded = [&](const Number& one) {
-    return one.digits >= digits - 1 && one.digits <= digits && one.digits + one.last_place >= padded;
+    return one.digits >= digits - 1 && one.digits <= digits && one.digits + one.last_place >= digits + zeros;
   };
-  return digits <= kMostDigits && (std::ranges::any_of(numbers, is_fraction) || has_two(numbers, is_padded))
-             ? error_of(digits)
-             : 0;
+  return digits <= kMostDigits && (std::ranges::any_of(numbers, is_fraction) || has_two(numbers, is_padded));
+}
+
+// A few short whole numbers often end in one zero.
+double error_as_print(const Numbers& numbers, int digits) {
+  return may_be_a_print(numbers, digits, digits < 6 ? 2 : 1) ? error_of(digits) : 0;
 }
 
 // The share of them that went through float32, even before a change of units or a print.
@@ -217,16 +218,16 @@ MatrixRounding rounding_of_entries(std::span<const double> entries) {
   const Numbers numbers = numbers_in(entries);
   if (numbers.empty()) return {};
   const int digits = std::ranges::max(numbers, {}, &Number::digits).digits;
-  if (!has_two(numbers, [](const Number& one) { return one.digits >= kFewestDigits; })) {
-    const auto has_three = [](const Number& one) { return one.digits == 3; };
-    return {.may_have_three_digits =
-                error_as_print(numbers, 3) > 0 &&
-                magnitudes_of(numbers, kEnoughForAFactor, has_three).size() >= kManyNumbers};
-  }
+  const auto has_two_of = [&](int least) {
+    return has_two(numbers, [least](const Number& one) { return one.digits >= least; });
+  };
+  const int possible = has_two_of(kFewestDigits - 1) && may_be_a_print(numbers, digits, 1) ? digits : 0;
+  if (!has_two_of(kFewestDigits)) return {.possible_digits = possible};
   const double singles = share_of_singles(numbers);
   return {std::max(error_as_print(numbers, digits), singles == 1 ? kSingleError : 0),
           std::max({print_of_most(numbers).error, error_behind_a_factor(numbers),
-                    singles >= 0.75 ? kSingleError : 0})};
+                    singles >= 0.75 ? kSingleError : 0}),
+          possible};
 }
 
 double rounding_of_loads(std::span<const double> values) {

@@ -18,8 +18,8 @@ struct MatrixRounding {
   // The same for three entries in four, if they are many and differ, even in other units. With fixed
   // decimals, it is their last place over their mean size.
   double of_most = 0;
-  // They count as exact, but are as many and as varied as those of such a print.
-  bool may_have_three_digits = false;
+  // Of the print that they could be, even if they count as exact; or zero.
+  int possible_digits = 0;
 };
 MatrixRounding rounding_of_entries(std::span<const double> entries);
 

@@ -488,8 +488,9 @@ class Search {
   // Rounding may have left no trace in the numbers, and then only their owner knows.
   void warn_of_digits_needed() {
     const EntryErrors& errors = system_.entry_errors;
-    // The bound asks for four of nearly any matrix.
-    const int trusted = look_.rounding().may_have_three_digits ? 4 : kUsualDigits;
+    // One more, since the bound errs on the safe side.
+    const int possible = look_.rounding().of_all == 0 ? look_.rounding().possible_digits : 0;
+    const int trusted = possible > 0 ? std::min(possible + 1, kUsualDigits) : kUsualDigits;
     if (answer_.digits_needed <= trusted || errors.scrutiny == Scrutiny::none || !answer_.warning.empty())
       return;
     answer_.warning = fmt::format(

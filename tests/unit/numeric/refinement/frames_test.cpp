@@ -143,6 +143,17 @@ TEST(ExactNumbers, OfAClampedPortalFrameAreSolvedWhateverTheSeed) {
   }
 }
 
+TEST(ShortNumbers, ThatCountAsExactDoNotDecideABeamInSilence) {
+  for (const auto& [form, bending] : {std::pair("{:.3e}", 2e3), {"{:.2e}", 2e3}, {"{:.2e}", 7.8e6}}) {
+    expect_no_silence(form, [form = form, bending = bending](Seed seed) {
+      const Problem beam = regular_beam(8, 9.1 / 8, bending, false), clamped = network(beam.n - 2, 0, seed);
+      copy<double>(beam.stored.block(2, 2, clamped.n, clamped.n), clamped.stored);
+      std::fill_n(clamped.b.data, clamped.n, 1);
+      return saved_as(form, clamped);
+    });
+  }
+}
+
 // The first bends as easily as it slides. The second's numbers are multiples of 0.02.
 TEST(ShortNumbers, DoNotHoldAFrameThatHidesItsSlide) {
   for (const auto& [seed, form] : {std::pair<Seed, const char*>{1087, "{:.5e}"}, {1058, "{:.8e}"}}) {
