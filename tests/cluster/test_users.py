@@ -390,7 +390,13 @@ def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: Ne
     for user in ann, bob:
         user.solve(system, id="model")
 
+    def has_bobs_entry(worker: str) -> bool:
+        logs = read_live_files(Path(cluster.node(worker).data_dir), "audit/*").values()
+        return any(b'/submit"' in line and b'"bob"' in line for log in logs for line in log.splitlines())
+
     (lonely,) = cluster.workers("site1")
+    # The audit log may lose its last half second with that worker.
+    wait_until(lambda: any(map(has_bobs_entry, set(cluster.workers()) - {lonely})), "the entry's copy")
     cluster.cut("site1", keep_clients=True)
     wait_until(lambda: cluster.run("user", "remove", "bob").code != UNAVAILABLE, "the removal")
     wait_until(lambda: not cluster.request("GET", "/v1/health", via=lonely).json["quorum"], "the cut to tell")
