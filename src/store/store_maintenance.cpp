@@ -68,7 +68,7 @@ void Store::make_room(Bytes free_per_worker) {
 Bytes Store::room_in_demand() const { return parts_->collector ? parts_->collector->room_in_demand() : 0; }
 
 bool Store::has_room_for_parity_of_cache(Bytes size) {
-  return parts_->cache_keeper && parts_->cache_keeper->has_room_for_parity(size, Purpose::put);
+  return parts_->cache_keeper && parts_->cache_keeper->has_room_for_parity(size);
 }
 
 void Store::wait_for_loss() {

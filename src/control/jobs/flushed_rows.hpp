@@ -5,13 +5,16 @@
 
 namespace farsolve::control {
 
-// Whether what this upload has stored stays even without a claim to more room, since its senders may have
-// left. It gives way only if it has met full disks, or if a larger shape has waited for as long as an upload
-// lasts. Such uploads would otherwise wait for each other.
+// Whether its senders may have been told that their rows are saved, and have left. Such an upload goes only
+// when it expires, or by its owner's word: the run is ended, the job is cancelled, or another run is
+// committed. Its claim to more room can lapse, but no shortage takes what it has stored.
+inline bool is_flushed(const pb::Upload& upload) {
+  return !upload.rereadable() && is_issued_run(upload.run());
+}
+
 inline bool keeps_flushed_rows(const pb::Job& job, std::uint64_t upload) {
   const auto own = std::ranges::find(job.uploads(), upload, &pb::Upload::number);
-  return job.state() == pb::UPLOADING && own != job.uploads().end() && !own->rereadable() &&
-         is_issued_run(own->run()) && !has_given_way(job.claim());
+  return job.state() == pb::UPLOADING && own != job.uploads().end() && is_flushed(*own);
 }
 
 }  // namespace farsolve::control

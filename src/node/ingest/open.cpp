@@ -136,6 +136,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       surveys_(surveys),
       settings_(settings),
       claims_(rpc, table, members, store, settings),
+      earlier_runs_(table, store, settings),
       shares_(rpc, members, store),
       greeter_(runtime, rpc, members),
       warmer_(runtime, store, members),
@@ -191,6 +192,7 @@ void Uploads::refuse_if_spent(const pb::Job& job) {
 Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
                                    const std::string& user, const std::string& label, Sender sender) {
   bool was_open = false;
+  Result<pb::Job> earlier = pb::Job();
   const auto outcome = capture([&] {
     check_job_id(id).value();
     check_run(id, sender.run).value();
@@ -207,7 +209,6 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     }
     members_.quorum().check().value();
     // One round serves for both, and the lists are recalled below.
-    Result<pb::Job> earlier = pb::Job();
     const bool has_looked = sender.is_whole && !matrix_of.empty();
     side_by_side([&] { earlier = has_looked ? table_.recall(id) : table_.peek(id); },
                  [&] {
@@ -224,6 +225,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
           wanted.SerializeAsString() == earlier->SerializeAsString())
         turn.reset();
     }
+    if (earlier) earlier_runs_.note_use(earlier.value(), sender.run);
     earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id, false);
     UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender)};
     was_open = true;
@@ -262,6 +264,10 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     return plan;
   });
   if (!outcome && outcome.error().code == Code::not_found && was_open) return withdrawn(id);
+  if (!outcome && earlier)
+    return capture([&]() -> UploadPlan {
+      throw Failure(earlier_runs_.wait(earlier.value(), sender.run, outcome.error()));
+    });
   return outcome;
 }
 
@@ -359,8 +365,10 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   const auto earlier = upload_for(holder, sender.run);
   pb::Claim wanted = fresh.claim();
   wanted.set_parity_deferred(sender.rereadable && (!earlier || earlier->rereadable()));
-  *wanted.mutable_buckets() = holder.claim().buckets();
+  const std::vector<std::string> buckets = buckets_in_room_of(holder, sender.run);
+  wanted.mutable_buckets()->Assign(buckets.begin(), buckets.end());
   claims_.check_growth(holder, wanted);
+  if (!earlier) hold_runs_to_quota(holder, fresh, sender.run);
   const auto take_over = [&](pb::Job& job) -> Status {
     sender.check_waits();
     if (job.state() != pb::UPLOADING || (sender.admit_only && !job.uploads().empty())) return {};
@@ -371,6 +379,17 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   const auto taken_over = table_.update(id, take_over);
   if (!taken_over && taken_over.error().code == Code::not_found) throw Failure(withdrawn(id));
   return taken_over.value();
+}
+
+// A job is charged for one matrix, and each flushed run keeps its own.
+void Uploads::hold_runs_to_quota(const pb::Job& job, const pb::Job& fresh, const std::string& run) {
+  const Index others = std::ssize(flushed_beside(job, run));
+  if (others < 2) return;
+  const Bytes quota = table_.owner(job.id()).max_stored_bytes();
+  const Bytes each =
+      std::max(control::charge_of(job).stored_bytes(), control::charge_of(fresh).stored_bytes());
+  if (quota > 0 && (others + 1) * each > quota)
+    throw Failure(error(Code::no_space, "the runs of job {} would together exceed your quota", job.id()));
 }
 
 void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& label, const Sender& sender) {
@@ -422,6 +441,14 @@ void Uploads::touch_now_and_then(const std::string& id) {
   if (!touched_.emplace(id, now()).second) return;
   scope_.spawn([this, id] {
     if (!table_.touch(id, touch_leeway(settings_))) touched_.erase(id);
+  });
+}
+
+Status Uploads::end_run(const std::string& id, const std::string& run) {
+  return capture([&] {
+    check_run_of(id, run).value();
+    members_.quorum().check().value();
+    earlier_runs_.end(id, run);
   });
 }
 

@@ -1,5 +1,6 @@
 // Putting parts and pieces into an upload, and saying what it holds.
 
+#include "control/jobs/flushed_rows.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
 #include "control/jobs/retention.hpp"
@@ -177,7 +178,10 @@ Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, 
   // Its creation counts as a touch, or all the workers would make one with their first parts.
   const Seconds age(this_runtime().cluster_time_s() - to->job.timing().created_at_s());
   if (std::chrono::abs(age) > touch_interval_) touch_now_and_then(id);
-  return find(claims_.obtain(to->job));
+  earlier_runs_.note_use(to->job, run);
+  const auto granted = capture([&] { return claims_.obtain(to->job); });
+  if (!granted) throw Failure(earlier_runs_.wait(to->job, run, granted.error()));
+  return find(granted.value());
 }
 
 // Its sender may die, or go on to commit, without asking for the comparison.
@@ -330,26 +334,31 @@ Result<std::vector<Index>> Uploads::missing_pieces(const RunOfJob& of, const Buf
   });
 }
 
-// The disks are full in spite of the grant. A job claims room for one matrix, so its other uploads give way.
-// So does one that has met two matrices for want of a name, and its senders begin again.
+// The disks are full in spite of the grant. A job claims room for one matrix, so its other uploads give way,
+// unless they are flushed. So does one that has met two matrices for want of a name, and its senders begin
+// again.
 Error Uploads::stall(const pb::Job& job, std::uint64_t upload) {
   std::erase_if(stalled_since_, [](const auto& stall) { return now() - stall.second > 10 * kRemembered; });
-  if (job.state() == pb::UPLOADING && listed_upload(job, upload) &&
-      now() - stalled_since_.try_emplace(job.id(), now()).first->second > kPatienceWithFullDisks) {
+  const pb::Upload* const own = listed_upload(job, upload);
+  if (job.state() != pb::UPLOADING || !own) return claims_.stall(job);
+  if (now() - stalled_since_.try_emplace(job.id(), now()).first->second > kPatienceWithFullDisks) {
     const Shield since_a_sender_that_fails_drops_its_other_requests;
     stalled_since_.erase(job.id());
-    if (!drop_other_uploads(job, upload) && !is_issued_run(job.uploads(0).run()) &&
+    if (!drop_other_uploads(job, upload) && !is_issued_run(own->run()) &&
         has_two_versions_of_a_part(store_, bucket_name("matrix", job.id(), upload)))
       abort(job.id(), upload).value();
   }
-  return claims_.stall(job);
+  return earlier_runs_.wait(job, own->run(), claims_.stall(job));
 }
 
-// Returns whether there were any.
+// Returns whether there were any that are not flushed.
 bool Uploads::drop_other_uploads(const pb::Job& job, std::uint64_t upload) {
-  if (job.uploads_size() < 2) return false;
+  const auto stays = [&](const pb::Upload& one) {
+    return one.number() == upload || control::is_flushed(one);
+  };
+  if (std::ranges::all_of(job.uploads(), stays)) return false;
   probe("node.other_uploads_dropped");
-  update_if_open(job.id(), upload, [&](pb::Job& latest) { keep_only_upload(latest, upload); });
+  update_if_open(job.id(), upload, [&](pb::Job& latest) { drop_unflushed_beside(latest, upload); });
   for (const std::string& bucket : control::input_buckets(job)) store_.reconsider(bucket);
   return true;
 }
@@ -382,11 +391,11 @@ void Uploads::hold_to_quota(const Admitted& to, Bytes part_size) {
       staged += staged_bytes(rpc_, members_, job.id(), upload.number(), least_weight / kFilesPerSmallPart);
     stored = std::max(stored, staged - spared);
   }
-  if (stored <= kMostPerCharge * charged || drop_other_uploads(job, to.upload.number)) return;
+  const Index allowed = kMostPerCharge + std::ssize(flushed_beside(job, to.listed.run()));
+  if (stored <= allowed * charged || drop_other_uploads(job, to.upload.number)) return;
   probe("node.excess_parts_cancelled");
-  const std::string reason =
-      fmt::format("the upload stored more than {} times what it counts against the quota, and was cancelled",
-                  kMostPerCharge);
+  const std::string reason = fmt::format(
+      "the upload stored more than {} times what it counts against the quota, and was cancelled", allowed);
   const pb::Job latest = update_if_open(job.id(), to.upload.number, [&](pb::Job& open) {
     open.set_state(pb::CANCELLED), open.set_reason(reason);
   });

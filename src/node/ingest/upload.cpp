@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "control/jobs/flushed_rows.hpp"
 #include "control/jobs/readers.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/run.hpp"
@@ -55,7 +56,7 @@ void keep_job_in_step(pb::Job& job) {
   job.set_label(last.label());
   job.set_group(last.group());
   control::turn_to(job, subject_of(last));
-  const std::vector<std::string> buckets = control::input_buckets(job);
+  const std::vector<std::string> buckets = buckets_in_room_of(job, last.run());
   job.mutable_claim()->mutable_buckets()->Assign(buckets.begin(), buckets.end());
   check_invariants(job);
 }
@@ -70,8 +71,19 @@ std::uint64_t next_number(pb::Job& job) {
 // A private run has one sender, which can begin again by itself.
 void drop_least_valuable(pb::Job& job) {
   auto& uploads = *job.mutable_uploads();
-  const auto oldest_private = std::ranges::find_if(uploads, is_private_run, &pb::Upload::run);
-  uploads.erase(oldest_private == uploads.end() ? uploads.begin() : oldest_private);
+  auto oldest = std::ranges::find_if(uploads, is_private_run, &pb::Upload::run);
+  if (oldest == uploads.end()) oldest = std::ranges::find_if_not(uploads, control::is_flushed);
+  if (oldest == uploads.end())
+    throw Failure(
+        error(Code::no_space, "job {} has {} runs open, and may have no more", job.id(), kMostUploads));
+  uploads.erase(oldest);
+}
+
+void drop_uploads(pb::Job& job, const std::function<bool(const pb::Upload&)>& goes) {
+  hand_down_to_last_upload(job);
+  auto& uploads = *job.mutable_uploads();
+  uploads.erase(std::remove_if(uploads.begin(), uploads.end(), goes), uploads.end());
+  keep_job_in_step(job);
 }
 
 }  // namespace
@@ -106,6 +118,21 @@ Status check_fits(const pb::Job& job, const pb::Upload& upload, const MatrixPart
 const pb::Upload* listed_upload(const pb::Job& job, std::uint64_t number) {
   const auto found = std::ranges::find(job.uploads(), number, &pb::Upload::number);
   return found == job.uploads().end() ? nullptr : &*found;
+}
+
+std::vector<const pb::Upload*> flushed_beside(const pb::Job& job, const std::string& run) {
+  std::vector<const pb::Upload*> others;
+  for (const pb::Upload& upload : job.uploads()) {
+    if (upload.run() != run && control::keeps_flushed_rows(job, upload.number())) others.push_back(&upload);
+  }
+  return others;
+}
+
+std::vector<std::string> buckets_in_room_of(const pb::Job& job, const std::string& run) {
+  std::vector<std::string> buckets = control::input_buckets(job);
+  for (const pb::Upload* other : flushed_beside(job, run))
+    std::erase(buckets, bucket_name("matrix", job.id(), other->number()));
+  return buckets;
 }
 
 Seconds age_of(const pb::Upload& upload) {
@@ -176,13 +203,20 @@ void abort_upload(pb::Job& job, std::uint64_t number) {
   });
 }
 
+void end_upload(pb::Job& job, std::uint64_t number) {
+  if (job.uploads_size() == 1) return abort_upload(job, number);
+  drop_uploads(job, [&](const pb::Upload& upload) { return upload.number() == number; });
+}
+
+void drop_unflushed_beside(pb::Job& job, std::uint64_t number) {
+  require(listed_upload(job, number), "the upload to keep is the job's");
+  drop_uploads(
+      job, [&](const pb::Upload& other) { return other.number() != number && !control::is_flushed(other); });
+}
+
 void keep_only_upload(pb::Job& job, std::uint64_t number) {
   require(listed_upload(job, number), "the upload to keep is the job's");
-  hand_down_to_last_upload(job);
-  const pb::Upload kept = *listed_upload(job, number);
-  job.clear_uploads();
-  *job.add_uploads() = kept;
-  keep_job_in_step(job);
+  drop_uploads(job, [&](const pb::Upload& other) { return other.number() != number; });
 }
 
 }  // namespace farsolve::node

@@ -12,6 +12,7 @@
 //
 //   1. A job has at most one upload for each run, and at most kMostUploads. The latest to be opened is last,
 //      and the job claims room for that one. The others lie in the same room, and go when it runs out.
+//      Flushed ones lie outside of it, and stay: see control::is_flushed().
 //   2. No number is used twice under an id, and an upload never changes its run or its shape.
 //   3. A committed job has only the upload that its commit has sealed. One of data format 2 has none.
 //   4. The job's label, group and readers are those of its last upload, and so in the end the sealed one's.
@@ -34,6 +35,10 @@ Status check_fits(const pb::Job& job, const pb::Upload& upload, const MatrixPart
 
 // Null if it is gone.
 const pb::Upload* listed_upload(const pb::Job& job, std::uint64_t number);
+// The flushed uploads of the job's other runs.
+std::vector<const pb::Upload*> flushed_beside(const pb::Job& job, const std::string& run);
+// Those whose contents count towards the room that this run claims: all but the matrices of those uploads.
+std::vector<std::string> buckets_in_room_of(const pb::Job& job, const std::string& run);
 Seconds age_of(const pb::Upload& upload);
 // Stands for its numbers, which nobody knows before the commit: see control/jobs/readers.hpp. It is their
 // origin, or else the run and the shape. A chosen run that has had to be aborted may have met other numbers.
@@ -53,7 +58,7 @@ void set_origin(pb::Upload& upload, const Origin& origin);
 using UploadChange = std::function<void(pb::Upload&)>;
 
 // Joins the run's upload, or begins it, and changes it. An issued run is refused another shape, by a Failure;
-// any other begins anew.
+// any other begins anew. Fails with no_space if all places are taken by flushed uploads.
 void open_upload(
     pb::Job& job, const std::string& run, const MatrixParts& parts, bool rereadable,
     const UploadChange& change = [](pb::Upload&) {});
@@ -61,7 +66,11 @@ void open_upload(
 void change_upload(pb::Job& job, std::uint64_t number, const UploadChange& change);
 // What it holds is void, and its run goes on in an empty upload.
 void abort_upload(pb::Job& job, std::uint64_t number);
-// Drops all the others. The commit does so, and so does an upload that they leave no room for.
+// Like an abort, but it leaves the list too, unless it is the only one.
+void end_upload(pb::Job& job, std::uint64_t number);
+// For an upload that the others leave no room for.
+void drop_unflushed_beside(pb::Job& job, std::uint64_t number);
+// Drops all the others. Only the commit does so.
 void keep_only_upload(pb::Job& job, std::uint64_t number);
 
 }  // namespace farsolve::node

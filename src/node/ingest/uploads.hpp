@@ -8,6 +8,7 @@
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
 #include "matrix/survey.hpp"
+#include "node/ingest/earlier_runs.hpp"
 #include "node/ingest/greeter.hpp"
 #include "node/ingest/job_hints.hpp"
 #include "node/ingest/shares.hpp"
@@ -103,6 +104,8 @@ class Uploads {
                             const std::string& user = {}, const std::string& label = {}, Sender sender = {});
   // Does nothing unless the upload with this number is still open.
   Status abort(const std::string& id, std::uint64_t number);
+  // See EarlierRuns::end().
+  Status end_run(const std::string& id, const std::string& run);
   // An open patch or load case that cannot have its matrix would go on holding that, and a place in the
   // quota. Best effort.
   void close_if_refused(const std::string& id, const std::string& matrix_of, const Error& problem);
@@ -205,6 +208,7 @@ class Uploads {
   store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind, std::uint64_t upload) const;
   Error stall(const pb::Job& job, std::uint64_t upload);
   bool drop_other_uploads(const pb::Job& job, std::uint64_t upload);
+  void hold_runs_to_quota(const pb::Job& job, const pb::Job& fresh, const std::string& run);
   void hold_to_quota(const Admitted& to, Bytes part_size);
 
   std::vector<Index> missing_model_parts(const pb::Job& job);
@@ -233,6 +237,7 @@ class Uploads {
   matrix::Surveys& surveys_;
   const Settings& settings_;
   Claims claims_;
+  EarlierRuns earlier_runs_;
   Shares shares_;
   Greeter greeter_;
   Warmer warmer_;

@@ -24,21 +24,6 @@ bool hundreds_would_fit(const pb::Job& job, const store::Ledger& ledger) {
   return ledger.is_ample(many);
 }
 
-// The run that waits keeps its job from expiring, and with it the rows of the smaller shape.
-void give_way_if_long_outgrown(control::JobTable& table, const pb::Job& job, const Settings& settings) {
-  const auto is_due = [&](const pb::Job& of) {
-    const pb::Claim& claim = of.claim();
-    return of.state() == pb::UPLOADING && claim.state() == pb::Claim::WAITING && !has_given_way(claim) &&
-           claim.outgrown_at_s() != 0 &&
-           this_runtime().confirmed_time_s() - claim.outgrown_at_s() > settings.upload_expiry_s;
-  };
-  if (!is_due(job)) return;
-  std::ignore = table.update(job.id(), [&](pb::Job& latest) -> Status {
-    if (is_due(latest)) latest.mutable_claim()->set_stalled_at_s(this_runtime().cluster_time_s());
-    return {};
-  });
-}
-
 }  // namespace
 
 Seconds touch_interval(const Settings& settings) {
@@ -50,7 +35,6 @@ Seconds touch_leeway(const Settings& settings) { return 1.5 * touch_interval(set
 void grant(pb::Claim& claim) {
   claim.set_state(pb::Claim::GRANTED);
   claim.set_grants(claim.grants() + 1);
-  if (claim.outgrown_at_s() != 0) claim.clear_stalled_at_s();
   claim.clear_outgrown_at_s();
 }
 
@@ -67,7 +51,6 @@ pb::Job Claims::obtain(const pb::Job& job) {
   if (const Status room = finder_.find(job, listed_claim(job), ledger); !room) {
     probe("node.upload_waits_its_turn");
     finder_.lapse_idle(whole_line);
-    give_way_if_long_outgrown(table_, job, finder_.settings());
     if (!job.matrix_of().empty()) end_stalemate(job, whole_line);
     if (job.reason() != room.error().message)
       finder_.move(job.id(), job.claim().state(), pb::Claim::WAITING, room.error().message);
@@ -122,8 +105,11 @@ void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
   const pb::Claim held = listed_claim(job);
   const bool takes_parity = store::lacks_room_for_parity(held, finder_.settings()) &&
                             (!wanted.parity_deferred() || wanted.parity_granted());
-  const bool grows = takes_parity || wanted.rhs_size() > held.rhs_size() ||
-                     wanted.patch_size() > held.patch_size() ||
+  const auto leaves_its_room = [&](const std::string& bucket) {
+    return std::ranges::count(wanted.buckets(), bucket) == 0;
+  };
+  const bool grows = takes_parity || std::ranges::any_of(held.buckets(), leaves_its_room) ||
+                     wanted.rhs_size() > held.rhs_size() || wanted.patch_size() > held.patch_size() ||
                      wanted.shared_bucket() != held.shared_bucket();
   // With a larger matrix it goes back into the line.
   if (!(grows || wanted.pins()) || !holds_room(held) || wanted.matrix_size() > held.matrix_size()) return;

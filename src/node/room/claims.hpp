@@ -19,6 +19,7 @@ void grant(pb::Claim& claim);
 //
 // An upload stores parts only while its claim is granted. Otherwise those that it has are a cache: so a
 // claim can be taken back, when it is idle or when the disks have shrunk, and no wait goes in a circle.
+// Only flushed rows stay, for which others wait: see control::is_flushed().
 class Claims {
  public:
   Claims(Rpc& rpc, control::JobTable& table, const Directory& directory, store::Store& store,
@@ -33,8 +34,9 @@ class Claims {
   void grant_if_slight(pb::Job& job);
   // This comes before anything else that needs a quorum, since hundreds of senders may be waiting.
   void check_worth_asking(const pb::Job& job) { finder_.check_worth_asking(job); }
-  // Fails with no_space if a granted upload cannot have another b, another shared matrix, or parity that is
-  // no longer deferred. It keeps its grant, and so the parts of A that it has stored.
+  // Fails with no_space if a granted upload cannot have another b, another shared matrix, a second run beside
+  // flushed rows, or parity that is no longer deferred. It keeps its grant, and so the parts of A that it has
+  // stored.
   void check_growth(const pb::Job& job, const pb::Claim& wanted);
   // Likewise if a provisional job, which is to be acknowledged out of its turn, cannot have room to run.
   void check_room_to_run(const pb::Job& job);

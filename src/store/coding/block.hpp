@@ -95,6 +95,7 @@ struct Protection {
   Index wanted_tolerance = 0;     // a minority of all the workers
   bool complete = false;          // every block has been looked at since the workers last changed
   Index unacknowledged_jobs = 0;  // that may have started: their input is not among the blocks
+  Index weak_caches = 0;  // matrices and patches that fewer losses can take: they are not among them either
 };
 
 }  // namespace farsolve::store

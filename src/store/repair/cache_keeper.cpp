@@ -30,6 +30,10 @@ pb::StoreRepair request_to_keep(const Holding& block) {
   return request;
 }
 
+bool has_enough_workers_for_parity(const ClusterMap& cluster_map) {
+  return cluster_map.tolerance_for(Purpose::repair) >= cluster_map.wanted_tolerance();
+}
+
 bool can_be_recomputed(const BlockId& id) { return id.bucket.starts_with(bucket_name("panel", "")); }
 
 }  // namespace
@@ -79,25 +83,40 @@ std::vector<BlockId> CacheKeeper::blocks_for_parity(const std::string& bucket, c
   const ClusterMap& cluster_map = *found.cluster_map;
   const Index absent = std::ssize(cluster_map.workers()) - std::ssize(found.answered);
   std::vector<BlockId> weak;
-  Bytes block_size = kPageSize;
   for (const auto& [id, health] : found.block_health) {
-    block_size = std::max(block_size, health.block_size());
     const bool is_safe = absent == 0 ? health.is_protected(cluster_map)
                                      : health.tolerance() + absent >= cluster_map.wanted_tolerance();
     if (health.is_readable() && !is_safe) weak.push_back(id);
   }
-  if (!weak.empty() && !has_room_for_parity(block_size * std::ssize(found.block_health), Purpose::repair))
-    weak.clear();
+  if (weak.empty() || !has_enough_workers_for_parity(cluster_map) || room_to_spare() < room_to_repair(found))
+    return {};
   return weak;
 }
 
-bool CacheKeeper::has_room_for_parity(Bytes size, Purpose purpose) const {
+// That happens once, and so cannot fight the collectors.
+bool CacheKeeper::has_room_for_parity(Bytes size) const {
   const auto cluster_map = peers_.cluster_map();
-  return cluster_map->tolerance_for(Purpose::repair) >= cluster_map->wanted_tolerance() &&
-         room_for_parity(purpose)(size);
+  if (!has_enough_workers_for_parity(*cluster_map)) return false;
+  const Bytes planned = planned_bytes_per_worker(size, *cluster_map);
+  const Bytes parity = planned - planned_bytes_per_worker(size, *cluster_map, false);
+  return room_to_spare() >=
+         std::min(kLeastRoomForParity + kSharesForParity * planned, kRoomBesideParity + parity);
 }
 
-std::function<bool(Bytes size)> CacheKeeper::room_for_parity(Purpose purpose) const {
+Bytes CacheKeeper::room_to_repair(const Inventory& found) {
+  Bytes block_size = kPageSize;
+  bool has_parity = true;
+  for (const auto& [id, health] : found.block_health)
+    block_size = std::max(block_size, health.block_size()), has_parity &= health.has_fragments();
+  const Index blocks = std::ssize(found.block_health);
+  const Bytes planned = planned_bytes_per_worker(block_size * blocks, *found.cluster_map);
+  const Bytes for_new_parity = kLeastRoomForParity + kSharesForParity * planned;
+  // Parity that the collectors have left alone only gets back what a loss has taken: a disk's share at most.
+  return has_parity ? std::min(for_new_parity, planned + 2 * block_size + 2 * blocks * kPageSize)
+                    : for_new_parity;
+}
+
+Bytes CacheKeeper::room_to_spare() const {
   const auto cluster_map = peers_.cluster_map();
   std::vector<Member> takers;
   for (const Member* worker : cluster_map->ring()) takers.push_back(*worker);
@@ -107,13 +126,7 @@ std::function<bool(Bytes size)> CacheKeeper::room_for_parity(Purpose purpose) co
     const Bytes free = rooms.contains(worker.name) ? rooms.at(worker.name).free() : worker.disk_free;
     least = std::min(least, free - collector_.kept_free(Portion::spares, worker.disk_total));
   }
-  return [cluster_map, purpose, least](Bytes size) {
-    const Bytes planned = planned_bytes_per_worker(size, *cluster_map);
-    if (least >= kLeastRoomForParity + kSharesForParity * planned) return true;
-    // That happens once, when the copies are there, and so cannot fight the collectors.
-    return purpose == Purpose::put &&
-           least >= kRoomBesideParity + planned - planned_bytes_per_worker(size, *cluster_map, false);
-  };
+  return least;
 }
 
 std::vector<Holding> CacheKeeper::held_only_by(const std::vector<Member>& leaving, const std::string& bucket,

@@ -20,10 +20,12 @@ class CacheKeeper {
   // Of a matrix or a patch, those that a minority would take, of which the absent workers are a part. None
   // unless there is room.
   std::vector<BlockId> blocks_for_parity(const std::string& bucket, const Inventory& found) const;
-  // Whether a cache of this size would keep its parity. It asks the workers.
-  bool has_room_for_parity(Bytes size, Purpose purpose) const;
-  // Asks them once, and tells of any size whether their disks have that room, however few are live.
-  std::function<bool(Bytes size)> room_for_parity(Purpose purpose) const;
+  // Whether a new cache of this size, which has its copies, would keep its parity. It asks the workers.
+  bool has_room_for_parity(Bytes size) const;
+  // What every disk must have to spare for repair to give this cache its parity.
+  static Bytes room_to_repair(const Inventory& found);
+  // The least that a disk can take before it evicts spares, however few workers are live. It asks them.
+  Bytes room_to_spare() const;
 
   // The blocks of `bucket` that would be lost with the disks of `leaving` and of the draining workers.
   std::vector<Holding> held_only_by(const std::vector<Member>& leaving, const std::string& bucket,

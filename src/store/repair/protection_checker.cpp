@@ -51,6 +51,7 @@ void add_to(pb::StoreProtection& sum, const pb::StoreProtection& part) {
   sum.set_blocks(sum.blocks() + part.blocks());
   sum.set_under_protected(sum.under_protected() + part.under_protected());
   sum.set_unreadable(sum.unreadable() + part.unreadable());
+  sum.set_weak_caches(sum.weak_caches() + part.weak_caches());
   sum.set_complete(sum.complete() && part.complete());
   sum.set_wanted_tolerance(std::max(sum.wanted_tolerance(), part.wanted_tolerance()));
   if (part.has_tolerance() && (!sum.has_tolerance() || part.tolerance() < sum.tolerance())) {
@@ -97,9 +98,8 @@ pb::StoreProtection ProtectionChecker::assess(const pb::StoreAskProtection& ask)
   const auto is_weak_cache = [&](const pb::StoreRequired& required) {
     return is_cache(required) && is_weak(verdict(required, ask));
   };
-  std::function<bool(Bytes)> has_room = [](Bytes) { return true; };
-  if (std::ranges::any_of(ask.required(), is_weak_cache))
-    has_room = cache_keeper_.room_for_parity(Purpose::repair);
+  const Bytes room = std::ranges::any_of(ask.required(), is_weak_cache) ? cache_keeper_.room_to_spare()
+                                                                        : std::numeric_limits<Bytes>::max();
 
   // A report that was slow to arrive may have brought back an older mark.
   for (const auto& [worker, mark] : ask.marks()) note_mark(worker, mark);
@@ -108,7 +108,12 @@ pb::StoreProtection ProtectionChecker::assess(const pb::StoreAskProtection& ask)
   for (const pb::StoreRequired& required : ask.required()) {
     const pb::StoreProtection part = verdict(required, ask);
     if (is_cache(required) && is_weak(part)) {
-      if (part.complete() && !has_room(buckets_.at(required.bucket()).finding->size)) continue;
+      const Finding& finding = *buckets_.at(required.bucket()).finding;
+      if (finding.retention == Retention::keep_copies || (part.complete() && room < finding.room_to_repair)) {
+        sum.set_weak_caches(sum.weak_caches() + 1);
+        sum.set_complete(sum.complete() && part.complete());
+        continue;
+      }
       // There may have been no room at the scanner's last look.
       if (part.under_protected() > 0) ask_for_repair_(required.bucket());
     }
@@ -174,7 +179,7 @@ pb::StoreProtection ProtectionChecker::compare(const pb::StoreRequired& required
 pb::StoreProtection ProtectionChecker::count_cache(const Finding& finding) {
   pb::StoreProtection result;
   result.set_wanted_tolerance(finding.wanted_tolerance);
-  if (finding.retention != Retention::cache && finding.retention != Retention::keep) return result;
+  if (finding.retention == Retention::drop) return result;
   for (const Block& block : finding.readable) {
     count_block(result, block.tolerance,
                 finding.absent == 0 ? block.is_protected
@@ -257,10 +262,9 @@ void ProtectionChecker::note(const std::string& bucket, const Inventory& found, 
                     found.cluster_map->wanted_tolerance(),
                     {},
                     retention,
-                    std::ssize(found.cluster_map->workers()) - std::ssize(found.answered)};
+                    std::ssize(found.cluster_map->workers()) - std::ssize(found.answered),
+                    retention == Retention::drop ? 0 : CacheKeeper::room_to_repair(found)};
   for (const auto& [id, health] : found.block_health) {
-    finding->size =
-        std::max(finding->size, std::max(kPageSize, health.block_size()) * std::ssize(found.block_health));
     if (!health.is_readable()) continue;
     // What may be trimmed at any moment is not counted on.
     const Index tolerance =

@@ -12,7 +12,8 @@ namespace farsolve::store {
 // Compares the blocks that must exist with what inventories have found. The disks alone cannot tell: they
 // hold the remains of interrupted puts, and nothing of a block that is lost.
 //
-// A cache counts with the blocks that can be read, unless it is weak and the disks lack room for its parity.
+// A cache counts with the blocks that can be read. One that is weak, and that repair will leave so, is
+// counted among the weak caches instead. So nothing that is stored is missing from the figures.
 class ProtectionChecker {
  public:
   using ReadBlob = std::function<Result<Buffer>(const pb::Blob&)>;
@@ -46,8 +47,8 @@ class ProtectionChecker {
     Index wanted_tolerance;
     std::vector<Block> readable;  // sorted by index
     Retention retention;
-    Index absent;  // the workers that did not answer, live or not
-    Bytes size = 0;
+    Index absent;              // the workers that did not answer, live or not
+    Bytes room_to_repair = 0;  // if it is a cache
   };
   struct Bucket {
     std::optional<Finding> finding;

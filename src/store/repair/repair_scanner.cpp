@@ -313,7 +313,8 @@ Protection ask_repair_scanners(Peers& peers, const std::vector<pb::StoreRequired
           .unreadable = sum.unreadable(),
           .tolerance = sum.tolerance(),
           .wanted_tolerance = sum.wanted_tolerance(),
-          .complete = sum.complete()};
+          .complete = sum.complete(),
+          .weak_caches = sum.weak_caches()};
 }
 
 }  // namespace farsolve::store

@@ -188,10 +188,25 @@ TEST_F(Matrices, TheAllClearWaitsForACacheOnlyWhileTheDisksHaveRoomForItsParity)
     solve("job");
     sleep_for(Seconds(100));
     EXPECT_TRUE(gets_the_all_clear());
+    EXPECT_EQ(figures().weak_caches, 1);
     for (const char* name : kWorkers) cluster.world.node(name).drive().set_capacity(kGiB);
     EXPECT_EQ(figures().tolerance, 1);
     ASSERT_TRUE(gets_the_all_clear());
     EXPECT_TRUE(std::ranges::all_of(parts(), &store::Holding::protected_fully));
+    EXPECT_EQ(figures().weak_caches, 0);
+  });
+}
+
+TEST_F(Matrices, ACacheThatHasKeptItsParityOnShortDisksIsRepaired) {
+  cluster.run([&] {
+    solve("job");
+    cluster.leave_no_room_for_parity_of_caches();
+    wipe({"b1", "c1", "d1"});
+    sleep_for(Seconds(100));
+    ASSERT_TRUE(gets_the_all_clear());
+    EXPECT_EQ(figures().weak_caches, 0);
+    wipe({"a2", "b2", "c2"});
+    EXPECT_EQ(solve("case", {}, "job").state(), pb::SOLVED);
   });
 }
 

@@ -315,6 +315,10 @@ Json protection_document(const store::Protection& protection) {
   if (const Index jobs = protection.unacknowledged_jobs; jobs > 0)
     summary += fmt::format("; that leaves out {} unacknowledged job{}, with no parity so far", jobs,
                            jobs == 1 ? "" : "s");
+  if (const Index caches = protection.weak_caches; caches > 0)
+    summary += fmt::format(
+        "; that leaves out {} cached {} whose parity has no room, and which fewer losses can take", caches,
+        caches == 1 ? "matrix" : "matrices");
   return {{"summary", summary},
           {"blocks", protection.blocks},
           {"under_protected", protection.under_protected},
@@ -322,6 +326,7 @@ Json protection_document(const store::Protection& protection) {
           {"tolerance", protection.tolerance},
           {"wanted_tolerance", protection.wanted_tolerance},
           {"unacknowledged_jobs", protection.unacknowledged_jobs},
+          {"weak_caches", protection.weak_caches},
           {"complete", protection.complete}};
 }
 

@@ -1,5 +1,6 @@
 // Pieces that were confirmed outlive the covered faults, though their sender has left.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "farsolve/stripes.pb.h"
@@ -290,7 +291,25 @@ TEST_F(FlushedColumns, TheCountIsExpectedToFailToShowThoseThatAMajorityOfTheDisk
   });
 }
 
-class FlushedAndIdle : public FlushedColumns, public testing::WithParamInterface<bool> {};
+class FlushedAndIdle : public FlushedColumns, public testing::WithParamInterface<bool> {
+ protected:
+  void leave_a_gigabyte_on_each_disk() {
+    for (world::Node& node : cluster.world.nodes())
+      node.drive().set_taken_by_others(node.drive().space().free - kGiB);
+    sleep_for(Seconds(60));
+  }
+
+  // While a run of a larger shape asks for room.
+  bool has_expired_after(Seconds wait) {
+    for (const Instant end = now() + wait; now() < end; sleep_for(Seconds(20))) {
+      EXPECT_FALSE(cluster.once_at("b1", [&](Worker& worker) {
+        return worker.uploads().create("job", {20000}, {}, {}, {}, {.run = run_called("larger")});
+      }));
+    }
+    const pb::Job job = cluster.at("a1", [](Worker& w) { return w.table().get("job"); }).value();
+    return !upload_for(job, system.submission.run);
+  }
+};
 INSTANTIATE_TEST_SUITE_P(AsRowsOrColumns, FlushedAndIdle, testing::Bool());
 
 TEST_P(FlushedAndIdle, OutliveTheirClaimOnShortDisks) {
@@ -336,25 +355,25 @@ TEST_P(FlushedAndIdle, GiveWayOnceALargerShapeHasWaitedAsLongAsAnUploadLasts) {
       return job.mutable_claim()->set_state(pb::Claim::LAPSED), Status();
     };
     if (GetParam()) cluster.at("a1", [&](Worker& w) { return w.table().update("job", lapse); }).value();
-    for (world::Node& node : cluster.world.nodes())
-      node.drive().set_taken_by_others(node.drive().space().free - kGiB);
-    sleep_for(Seconds(60));
-    const auto has_given_way_after = [&](Seconds wait) {
-      for (const Instant end = now() + wait; now() < end; sleep_for(Seconds(20))) {
-        EXPECT_FALSE(cluster.once_at("b1", [&](Worker& worker) {
-          return worker.uploads().create("job", {20000}, {}, {}, {}, {.run = run_called("larger")});
-        }));
-      }
-      return has_given_way(cluster.at("a1", [](Worker& w) { return w.table().get("job"); })->claim());
-    };
-    EXPECT_FALSE(has_given_way_after(Seconds(540)));
-    EXPECT_TRUE(has_given_way_after(Seconds(120)));
+    leave_a_gigabyte_on_each_disk();
+    EXPECT_FALSE(has_expired_after(Seconds(540)));
+    EXPECT_TRUE(has_expired_after(Seconds(120)));
   });
 }
 
-TEST_F(FlushedColumns, AnUploadThatHasGivenWayIsExpectedToFailToKeepThem) {
+TEST_P(FlushedAndIdle, OutliveAWaitingRunForAsLongAsTheirOwnRunIsUsed) {
+  cluster.settings.upload_expiry_s = 600;
   cluster.run([&] {
-    put_half(0).value();
+    const auto send = [&] { (GetParam() ? cluster.upload("a1", system) : put_half(0)).value(); };
+    send(), leave_a_gigabyte_on_each_disk();
+    for (int i = 0; i < 3; ++i, send()) EXPECT_FALSE(has_expired_after(Seconds(400)));
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_P(FlushedAndIdle, OutliveDisksThatShrinkUntilTheirUploadGivesWay) {
+  cluster.run([&] {
+    (GetParam() ? cluster.upload("a1", system) : put_half(0)).value();
     const auto give_way = [](pb::Job& job) {
       job.mutable_claim()->set_state(pb::Claim::WAITING);
       return job.mutable_claim()->set_stalled_at_s(this_runtime().cluster_time_s()), Status();
@@ -363,7 +382,40 @@ TEST_F(FlushedColumns, AnUploadThatHasGivenWayIsExpectedToFailToKeepThem) {
     for (world::Node& node : cluster.world.nodes())
       node.drive().set_taken_by_others(node.drive().space().free);
     sleep_for(Seconds(300));
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(fragments(), 0), "fragments");
+    for (world::Node& node : cluster.world.nodes()) node.drive().set_taken_by_others(0);
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, OutliveMoreRunsThanAJobHasPlacesFor) {
+  cluster.run([&] {
+    put_half(0).value();
+    const auto open = [&](int run) {
+      return cluster.once_at("b1", [&](Worker& worker) {
+        return worker.uploads().create("job", {kOrder}, {}, {}, {},
+                                       {.run = run_called(fmt::format("r{}", run))});
+      });
+    };
+    for (int run = 1; run < kMostUploads; ++run) open(run).value();
+    const auto refused = open(kMostUploads);
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.error().message,
+                testing::HasSubstr("farsolve cancel job --run " + system.submission.run));
+    cluster.at("c1", [](Worker& worker) { return worker.uploads().end_run("job", run_called("r3")); })
+        .value();
+    EXPECT_TRUE(open(kMostUploads));
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, GoWhenTheirOwnerEndsTheRun) {
+  cluster.run([&] {
+    put_half(0).value();
+    const auto end = [&](Worker& worker) { return worker.uploads().end_run("job", system.submission.run); };
+    cluster.at("b1", end).value();
+    EXPECT_TRUE(world::eventually([&] { return fragments() == 0; }));
+    put_half(0).value();
+    expect_the_other_half_to_suffice();
   });
 }
 
