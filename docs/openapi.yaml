@@ -430,7 +430,8 @@ paths:
     post:
       summary: Voids all that an open upload holds. Its run goes on in an empty one.
       parameters:
-        - {name: upload, in: query, required: true, description: From the plan., schema: {type: string}}
+        - {name: upload, in: query, description: From the plan., schema: {type: string}}
+        - {name: run, in: query, description: "In its place, an issued run, which also gives up its place among the job's eight.", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -1488,6 +1489,7 @@ components:
             tolerance: {type: integer, description: Any this many workers may be lost.}
             wanted_tolerance: {type: integer}
             unacknowledged_jobs: {type: integer, description: "Committed and unfinished, with one copy or two so far. The other figures leave their input out."}
+            weak_caches: {type: integer, description: "Cached matrices and patches whose parity has no room. The other figures leave them out, and fewer losses can take them."}
             complete: {type: boolean, description: False until every block has been looked at.}
         disk:
           type: object

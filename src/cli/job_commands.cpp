@@ -6,6 +6,7 @@
 #include "cli/session.hpp"
 #include "client/formats/signatures.hpp"
 #include "client/jobs.hpp"
+#include "core/api/run.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -14,6 +15,7 @@ struct Options {
   std::string id;
   std::string output;
   std::optional<std::string> group;
+  std::optional<std::string> run;
   bool details = false;
 };
 
@@ -60,7 +62,17 @@ void timeline(Invocation& invocation, const Options& options) {
   print_outcome(invocation, {{"id", options.id}}, fmt::format("open {} in Perfetto\n", options.output));
 }
 
+void end_run(Invocation& invocation, const std::string& id, const std::string& run) {
+  check_run_name(run).value();
+  if (!is_issued_run(run))
+    throw Failure({Code::invalid, "--run takes a run that `farsolve begin` has issued"});
+  connect(invocation)->call({"POST", client::job_path(id) + "/abort?run=" + run}).value();
+  print_outcome(invocation, {{"id", id}, {"run", run}, {"ended", true}},
+                fmt::format("job {}: the rows of {} are dropped\n", id, run));
+}
+
 void cancel(Invocation& invocation, const Options& options) {
+  if (options.run) return end_run(invocation, options.id, *options.run);
   if (options.group) return cancel_group(invocation, *options.group);
   const Json job = client::cancel(*connect(invocation), options.id).value();
   print_outcome(invocation, job, job_report(job));
@@ -107,7 +119,9 @@ void add_job_commands(CLI::App& app, Invocation& invocation) {
   add("timeline", "Write what each worker did for a recent job", timeline)
       ->add_option("-o,--output", options->output, "The file to write")
       ->required();
-  or_of_a_group(add("cancel", "Stop a job", cancel), *options);
+  or_of_a_group(add("cancel", "Stop a job", cancel), *options)
+      ->add_option("--run", options->run, "Drop only this run's rows, and leave the job open")
+      ->excludes("--group");
   or_of_a_group(add("delete", "Drop a job's data and result; its id stays taken", erase), *options);
 }
 

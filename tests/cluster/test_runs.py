@@ -91,6 +91,20 @@ def test_a_pipe_that_ends_early_is_not_continued_by_its_earlier_self(script: Scr
     script.cluster.finish(script.id, script.new)
 
 
+def test_cancel_with_a_run_drops_only_its_rows(script):
+    script.send(script.old.a).wait().checked()
+    earlier = script.run
+    script.start()
+    script.send(script.new.a).wait().checked()
+    assert script.cluster.run("cancel", script.id, run="monday").code == BAD_INPUT
+    for _ in range(2):
+        assert script.cluster.ask("cancel", script.id, run=earlier)["ended"]
+    assert script.cluster.run("commit", script.id, script.old.b, run=earlier).code != 0
+    script.commit().wait().checked()
+    script.cluster.finish(script.id, script.new)
+    assert script.cluster.run("cancel", script.id, run=script.run).code == TAKEN
+
+
 def test_python_begins_a_new_run_at_each_call(script: Script) -> None:
     client = farsolve.Client(script.cluster.config)
     client.upload(OLD[:40], id=script.id, n=N, rows=range(40), run=client.begin(script.id))

@@ -277,6 +277,10 @@ HttpReply Api::compare(const HttpRequest& request) {
 }
 
 HttpReply Api::abort(const HttpRequest& request) {
+  if (const std::string run = parameter(request, "run"); !run.empty()) {
+    worker_.uploads().end_run(managed_job(request), run).value();
+    return reply_with();
+  }
   const auto upload = parse_number<Index>("upload", parameter(request, "upload"));
   worker_.uploads().abort(managed_job(request), upload).value();
   return reply_with();

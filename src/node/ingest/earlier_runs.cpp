@@ -7,7 +7,7 @@
 #include "core/api/job_id.hpp"
 #include "core/probe.hpp"
 #include "node/ingest/upload.hpp"
-#include "node/uploads/claims.hpp"
+#include "node/room/claims.hpp"
 
 namespace farsolve::node {
 
