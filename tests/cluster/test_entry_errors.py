@@ -64,6 +64,13 @@ def test_a_patch_inherits_a_stated_error_unless_it_states_its_own() -> None:
         assert patched.status().entry_error == taken
 
 
+def test_a_few_rounded_rows_of_a_patch_do_not_decide_x() -> None:
+    a = ill_conditioned(40)
+    base = farsolve.submit(a, b := a.sum(axis=1))
+    assert state_of(base.submit(b, rows=([0, 1, 2], a[:3]))) == "solved"
+    assert state_of(base.submit(b, rows=([0, 1, 2], a[:3].round(6)))) == "failed"
+
+
 def test_an_exact_row_does_not_hide_the_rounding_of_the_others() -> None:
     a, b = floating(80), np.eye(80)[0]
     base = farsolve.submit(np.trunc(a * 1e4) / 1e4, b)

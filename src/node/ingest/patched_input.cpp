@@ -8,6 +8,7 @@
 #include "core/repeated_field.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "matrix/patches/chain.hpp"
+#include "numeric/last_digits.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -76,6 +77,18 @@ pb::StoredMatrix patched_matrix(store::Store& store, const Submission& submissio
   made.clear_float32();
   made.clear_entry_error();
   return made;
+}
+
+void count_digits_of_patch(store::Store& store, const Submission& submission, pb::StoredMatrix& patched) {
+  constexpr std::size_t kMostNumbers = 1 << 16;
+  if (submission.patch_parts.empty()) return;
+  const std::string bucket = matrix::listing_block(patched, *patched.patched().patches().rbegin()).bucket;
+  const Result<Buffer> part = store.get({bucket, 0, submission.patch_parts.front()});
+  if (!part) throw Failure({Code::unavailable, part.error().message});
+  const auto numbers = part->as<const double>();
+  const double shown =
+      numeric::rounding_of_entries(numbers.first(std::min(numbers.size(), kMostNumbers))).of_most;
+  patched.set_rounding(std::max(patched.rounding(), shown));
 }
 
 Buffer listing_of(const Submission& submission) {

@@ -15,6 +15,10 @@ Digest patches_meant_by(const Submission& submission, const Digest& of_base);
 // The job's matrix. Waits in a fiber, and throws Failure.
 pb::StoredMatrix patched_matrix(store::Store& store, const Submission& submission, const pb::Job& base);
 
+// A few rounded rows would not show among the matrix's own. So what the first part of the patch shows counts
+// for all of the `patched` matrix, once that part is stored. Waits in a fiber, and throws Failure.
+void count_digits_of_patch(store::Store& store, const Submission& submission, pb::StoredMatrix& patched);
+
 // The block that completes the last patch of that matrix.
 Buffer listing_of(const Submission& submission);
 

@@ -382,6 +382,7 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
       stored = secure_input(store_, members_, submission, shared, store::Redundancy::full).value();
     }
     if (stored.has_parity) check_room_to_end(shape, members_, store_).value();
+    if (shape.has_patch() && upload.looks_rounded()) count_digits_of_patch(store_, submission, stored.matrix);
     return stored;
   });
   if (!secured) {
