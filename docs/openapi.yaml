@@ -1488,7 +1488,7 @@ components:
             unreadable: {type: integer}
             tolerance: {type: integer, description: Any this many workers may be lost.}
             wanted_tolerance: {type: integer}
-            unacknowledged_jobs: {type: integer, description: "Committed and unfinished, with one copy or two so far. The other figures leave their input out."}
+            unacknowledged_jobs: {type: integer, description: "Committed, with one copy or two so far. The other figures leave their input out."}
             weak_caches: {type: integer, description: "Cached matrices and patches whose parity has no room. The other figures leave them out, and fewer losses can take them."}
             complete: {type: boolean, description: False until every block has been looked at.}
         disk:

@@ -78,7 +78,9 @@ std::string answer_report(const Json& job) {
   const auto sent = [&](const char* key) { return format_bytes(number_in(job.at("wan_bytes"), key)); };
   return line("backward error", fmt::format("{} normwise, {} componentwise", measure(job, "backward_error"),
                                             measure(job, "componentwise_error"))) +
-         line("forward error", "about " + measure(job, "forward_error_estimate")) +
+         line("forward error", job.value("forward_error_estimate", Json()) == 0
+                                   ? "not measured, since this job has no load"
+                                   : "about " + measure(job, "forward_error_estimate")) +
          (job.value("digits_needed", Json()).is_number()
               ? line("entries need", job.at("digits_needed").dump() + " digits")
               : "") +

@@ -7,8 +7,17 @@ from pathlib import Path
 
 import pytest
 from common import WIDTH, Example, NewCluster
+from preloading import BUILT
 
-from farsolve_lab import farsolve, holds, wait_until
+from farsolve_lab import Running, farsolve, holds, program, wait_until
+
+
+def test_a_folder_without_locks_is_not_blamed_on_another_node(scratch):
+    (scratch / "inventory.toml").write_text(f'data_dir = "{scratch}/data"\n[sites]\nsite1 = ["127.0.0.1"]\n')
+    farsolve("init", scratch / "inventory.toml", scratch).checked()
+    node = Running("env", f"LD_PRELOAD={BUILT / 'no_locks.so'}", program(), "node", "--config",
+                   scratch / "nodes/worker1.toml").wait()
+    assert node.code == 2 and "No locks available" in node.stderr and "another node" not in node.stderr
 
 
 def test_a_client_gets_past_dead_and_paused_workers(new_cluster: NewCluster, example: Example) -> None:

@@ -55,11 +55,15 @@ Status mark(Index format) {
 }
 
 // A predecessor that was just killed may take a moment to let go.
-bool lock(int descriptor) {
+Status lock(int descriptor, const fs::path& folder) {
   for (int tries = 0; tries < 30; ++tries, std::this_thread::sleep_for(Seconds(0.1))) {
-    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) return true;
+    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) return {};
+    if (errno != EWOULDBLOCK && errno != EINTR)
+      return error(Code::invalid,
+                   "cannot lock the data folder {}: {}. Put it on a file system that has locks",
+                   folder.string(), std::strerror(errno));
   }
-  return false;
+  return error(Code::invalid, "another node is using the data folder {}", folder.string());
 }
 
 }  // namespace
@@ -69,8 +73,7 @@ Status claim_data_folder(const fs::path& folder) {
   create_directories(folder, reported_by_open);
   const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) return error(Code::invalid, "cannot use {}: {}", folder.string(), std::strerror(errno));
-  if (!lock(descriptor))
-    return error(Code::invalid, "another node is using the data folder {}", folder.string());
+  if (const Status locked = lock(descriptor, folder); !locked) return locked;
 
   // Users' matrices are not for the host's other accounts. The folder's group is the operator's choice.
   std::error_code not_ours;

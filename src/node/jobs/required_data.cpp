@@ -4,6 +4,7 @@
 
 #include "control/jobs/flushed_rows.hpp"
 #include "control/jobs/matrix_use.hpp"
+#include "control/jobs/provisional.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/parts.hpp"
 #include "node/jobs/job_cache.hpp"
@@ -114,6 +115,8 @@ store::Protection RequiredData::protection(Reading reading, Caches caches) {
   store::Protection protection = store_.protection(
       all_blocks(caches), reading == Reading::fresh ? store::RollCall::call : store::RollCall::skip);
   protection.unacknowledged_jobs = std::ssize(provisional_);
+  std::erase_if(answered_, [](const auto& job) { return job.second <= control::time_for_expiry_s(); });
+  if (caches == Caches::counted) protection.unacknowledged_jobs += std::ssize(answered_);
   return protection;
 }
 
@@ -176,7 +179,7 @@ void RequiredData::read_changes(Reading reading) {
   members_.quorum().check().value();
   // A new generation may lack jobs that were not on record.
   if (std::exchange(generation_, members_.generation()) != members_.generation()) {
-    by_job_.clear(), pins_.clear(), caches_.clear(), provisional_.clear();
+    by_job_.clear(), pins_.clear(), caches_.clear(), provisional_.clear(), answered_.clear();
     complete_to_ = table_size_ = 0, recent_until_ = now();
   }
   if (reading == Reading::recent && now() < recent_until_) return;
@@ -195,6 +198,9 @@ void RequiredData::read_changes(Reading reading) {
         caches_[job.id()] = {until_s, cache_of(job)};
       provisional_.erase(job.id());
       if (job.has_provisional() && !control::has_ended(job.state())) provisional_.insert(job.id());
+      answered_.erase(job.id());
+      if (control::has_ended(job.state()) && control::awaits_acknowledgement(job))
+        answered_[job.id()] = job.timing().ended_at_s() + settings_.cache_retention_s;
     }
     created += page.created;
     page_read_at_ = now();

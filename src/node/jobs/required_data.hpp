@@ -50,6 +50,8 @@ class RequiredData {
   std::map<std::string, Pin> pins_;    // by the job, which has ended
   std::map<std::string, Pin> caches_;  // likewise
   std::set<std::string> provisional_;  // and unfinished
+  std::map<std::string, double>
+      answered_;  // ended and unacknowledged, and until when their matrices may stay
   control::Revision complete_to_ = 0;
   Index table_size_ = 0;
   Instant recent_until_;
