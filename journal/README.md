@@ -13,11 +13,11 @@ The numbers are names, and only roughly an order.
 | why a checkpoint is so small | [The panel log holds only the winners' ids, and lives in etcd](0003-the-log-is-only-ids.md) |
 | why rounding decides whether a recovery works | [A replay must agree to the last bit](0163-replays-to-the-last-bit.md) |
 | how data outlives a minority of the workers | [Two copies, and one code across all workers](0040-store-code.md) |
-| why history cannot fork | [Generations: the workers agree on one history](1000-generations.md) |
+| why history cannot fork | [Generations: the workers agree on one history](1000-generations.md), tightened by [3200](3200-a-majority-proves-nothing-without-the-voters.md) |
 | why etcd never restarts from its disk | [A member lives as long as its process](1011-a-member-lives-as-long-as-its-process.md) |
 | what a matrix is, and who holds it | [One record for each matrix](1020-one-record-for-each-matrix.md) |
-| whose rows a commit takes | [Each run has an upload of its own](1030-each-run-has-an-upload-of-its-own.md) |
-| when x is refused | [Two questions for the verdict](1040-two-questions-for-the-verdict.md) |
+| whose rows a commit takes | [Each run has an upload of its own](1030-each-run-has-an-upload-of-its-own.md), and [how long its rows stay](3503-flushed-rows-wait-for-nobody-and-go-for-nobody.md) |
+| when x is refused | [Two questions for the verdict](1040-two-questions-for-the-verdict.md). [3100](3100-what-every-entry-shows-counts.md) replaces its guesses at rounding |
 | why the answer can come before the acknowledgement | [The solve starts on one copy](1240-the-solve-starts-on-one-copy.md) |
 | how a matrix is ordered without coordinates | [Ordering from the entries alone, and what hostile matrices did to it](0471-ordering-and-the-sample.md) |
 | how most unknowns are eliminated at once | [Skeleton rounds from the tiles alone](1300-skeleton-rounds-from-tiles.md) |

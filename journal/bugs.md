@@ -1,6 +1,6 @@
 # Bug reports and independent checks
 
-Each report has the symptom, the cause and the fix of its day. [The README](../README.md#known-issues) lists what is still open.
+Each report has the symptom, the cause and the fix of its day. [The manual](../docs/known-issues.md) lists what is still open.
 
 ## Checks, and what they found
 
@@ -612,3 +612,16 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2757 [Changed factors went to the real library](2757-changed-factors-went-to-the-real-library.md)
 - 2758 [A worker forgot its clock's correction, and two times were confirmed](2758-a-worker-forgot-its-clocks-correction-and-two-times-were-confirmed.md)
 - 2759 [The verdict read before an array](2759-the-verdict-read-before-an-array.md)
+
+## Since e786603f
+
+- 3202 [`init` kept a voter on a dropped host](3202-init-kept-a-voter-on-a-dropped-host.md)
+- 3203 [One stale voter vouched for removed workers](3203-one-stale-voter-vouched.md)
+- 3251 [Under the stand-in, SciPy's `inv`, `det` and `lu` returned NaNs and raised nothing](3251-scipys-inverse-was-nans.md)
+- 3252 [With an OpenMP build of OpenBLAS, a worker of one thread used every core](3252-openmp-builds-of-openblas.md)
+- 3350 [Host names as Debian writes them gave a cluster that no client could reach](3350-where-a-port-listens.md)
+- 3431 [Every release had one number](3431-every-release-had-one-number.md)
+- 3500 [A load case could answer another matrix on other processors](3500-a-load-case-on-other-processors.md)
+- 3501 [The record of a job's shares is never erased to end one](3501-the-record-of-shares-is-never-erased.md)
+- 3502 [Defaults that suited only our hosts](3502-defaults-that-suited-only-our-hosts.md)
+- 3504 [The count names the caches that it leaves out](3504-the-count-names-the-caches-that-it-leaves-out.md)

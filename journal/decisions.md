@@ -330,3 +330,18 @@
 - 1733 [Small tiles are restored many at a time](1733-small-tiles-are-restored-many-at-a-time.md)
 - 1734 [More tests at once gained little](1734-more-tests-at-once.md)
 - 1755 [The last figures on one machine](1755-the-last-figures-on-one-machine.md)
+
+## Since e786603f
+
+- 3100 [What every entry shows counts as its error, and the statistics go](3100-what-every-entry-shows-counts.md)
+- 3101 [How many digits the entries need](3101-how-many-digits-the-entries-need.md)
+- 3102 [An error of a tenth is a refusal, whatever the scales](3102-an-error-of-a-tenth-in-any-scales.md)
+- 3200 [A majority proves nothing without the voters](3200-a-majority-proves-nothing-without-the-voters.md)
+- 3201 [A forced recovery needs the key, and no import gives access](3201-no-import-gives-access.md)
+- 3250 [Without room, a later `?getrs` missed the gate with INFO = 0](3250-the-stand-ins-second-solver-is-gone.md)
+- 3300 [One grammar and three rules for tables](3300-one-grammar-and-three-rules-for-tables.md)
+- 3351 [A body that is cut goes on from where it was](3351-a-cut-body-goes-on.md)
+- 3352 [The client measures its line](3352-the-client-measures-its-line.md)
+- 3400 [Cores for each test, and what a failure leaves](3400-cores-for-each-test.md)
+- 3430 [An upgrade can be undone until it is finished](3430-an-upgrade-can-be-undone-until-it-is-finished.md)
+- 3503 [Flushed rows go only when they expire, or by their owner's word](3503-flushed-rows-wait-for-nobody-and-go-for-nobody.md)
