@@ -22,5 +22,7 @@ A job is charged for one matrix, so a third run beside two flushed ones also wai
 **Not chosen.** Expiring runs in the dispatcher, beside the jobs: it would read every job with two runs, for a case that matters only while somebody waits. Comparing the cluster's time with the last use: an outage of an hour would end every run.
 
 **Tests.** `FlushedAndIdle.*` and `FlushedColumns.*`, and `test_cancel_with_a_run_drops_only_its_rows`. The test of 2972 keeps its times, and now looks for the run's end in place of the claim's mark.
+Five tests of `AbandonedPieces` and `WaitingPieces` demanded that an issued run's pieces make way. They keep their assertions for private runs, and three new ones hold an issued run to the rule.
+Two more had a rival let in beside pieces that left it no room, which showed that `room_of_pieces` still counted those as the rival's. The rival now waits in both.
 
 **Cost.** A script that is started again on short disks waits for up to an hour, or ends its earlier run. Two flushed uploads on disks that have shrunk under both wait until one is cancelled or left alone. Not timed.

@@ -5,6 +5,7 @@
 #include "control/jobs/flushed_rows.hpp"
 #include "core/api/buckets.hpp"
 #include "core/api/job_id.hpp"
+#include "core/api/short_disks.hpp"
 #include "core/probe.hpp"
 #include "node/ingest/upload.hpp"
 #include "node/room/claims.hpp"
@@ -39,6 +40,10 @@ Error EarlierRuns::wait(const pb::Job& job, const std::string& run, Error shorta
       return upload.number() == idle->number() && upload.used_at_s() == idle->used_at_s();
     });
   }
+  // Clients stop waiting at those words, and these rows will go.
+  const std::string hopeless = fmt::format(" ({})", kFilledByPins);
+  if (shortage.message.ends_with(hopeless))
+    shortage.message.resize(shortage.message.size() - hopeless.size());
   shortage.message += fmt::format(
       ". Another run's rows stay until they have been idle for {:g} s. If you no longer need them, end that "
       "run: farsolve cancel {} --run {}",

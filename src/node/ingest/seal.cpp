@@ -484,7 +484,9 @@ void Uploads::close_if(const std::string& id, const std::function<bool(const pb:
       const std::vector<control::Upload> uploads = table_.disk_demand()->uploads;
       const auto listing = std::ranges::find(uploads, id, &control::Upload::id);
       if (listing == uploads.end() || listing->claim.earlier_size() > 0) return;
-      if (!is_refused(table_.get(id).value())) return;
+      const pb::Job job = table_.get(id).value();
+      if (!is_refused(job)) return;
+      if (!job.uploads().empty() && !flushed_beside(job, job.uploads().rbegin()->run()).empty()) return;
       end_shares_of_upload(table_, records_, id);
       table_.expire(*listing).value();
     }

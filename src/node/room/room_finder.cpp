@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "control/jobs/flushed_rows.hpp"
+#include "core/api/buckets.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/short_disks.hpp"
 #include "core/probe.hpp"
@@ -148,8 +150,12 @@ store::Room RoomFinder::measure(const pb::Claim& claim, const store::Ledger& led
 Bytes RoomFinder::room_of_pieces(const pb::Job& job, const pb::Claim& claim) {
   if (job.state() != pb::UPLOADING || !job.sent_in_pieces()) return 0;
   Bytes staged = 0;
-  for (const pb::Upload& upload : job.uploads())
-    staged += staged_bytes(rpc_, directory_, job.id(), upload.number(), 0);
+  for (const pb::Upload& upload : job.uploads()) {
+    const bool lies_outside =
+        control::is_flushed(upload) &&
+        std::ranges::count(claim.buckets(), bucket_name("matrix", job.id(), upload.number())) == 0;
+    if (!lies_outside) staged += staged_bytes(rpc_, directory_, job.id(), upload.number(), 0);
+  }
   const double parity = claim.parity_deferred() && job.n() >= settings_.defer_parity_from_n
                             ? 0
                             : parity_per_piece(store::ClusterMap(directory_.workers()));

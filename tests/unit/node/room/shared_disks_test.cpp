@@ -223,7 +223,7 @@ TEST_F(WaitingPieces, DoNotStandInTheWayOfTheirOwnUpload) {
     for (const Index n : {kOrder + 1, kOrder}) {
       begin_run(n == kOrder ? "first" : "rival");
       const auto plan = create("ann/job", {n});
-      ASSERT_TRUE(plan) << plan.error().message;
+      ASSERT_EQ(plan.ok(), n == kOrder) << "there is room for only one of the two";
       sleep_for(Seconds(15));
     }
     const Status finished = finish();
@@ -266,7 +266,7 @@ TEST_F(WaitingPieces, OfAnIdleUploadMakeWayForAnotherUserOnceItExpires) {
 
 TEST_F(WaitingPieces, OfAnEarlierShapeMakeWayForTheNewOne) {
   cluster.run([&] {
-    leave_pieces();
+    begin_run("~first"), leave_pieces();
     begin_run("second");
     EXPECT_TRUE(is_taken(System("ann/job", kOrder + 1, 1)));
     EXPECT_TRUE(cluster.result("a1", "ann/job"));
@@ -277,7 +277,9 @@ TEST_F(WaitingPieces, OutliveAnotherShapeWhileSomebodyElseAsksForRoom) {
   cluster.run([&] {
     leave_pieces();
     begin_run("rival");
-    create("ann/job", {kOrder + 1}).value();
+    ASSERT_EQ(create("ann/job", {kOrder + 1}).error().code, Code::no_space);
+    const auto shape = [](Worker& worker) { return worker.table().get("ann/job"); };
+    ASSERT_EQ(cluster.at("a1", shape)->n(), kOrder + 1);
     begin_run("first");
     cluster.at("b1", [](Worker& worker) { return worker.store().make_room(kGiB), Status(); }).value();
     sleep_for(Seconds(15));
@@ -317,7 +319,7 @@ class AbandonedPieces : public WaitingPieces {
 
 TEST_F(AbandonedPieces, MakeWayForTheSameMatrixInWholeParts) {
   cluster.run([&] {
-    leave_pieces();
+    begin_run("~first"), leave_pieces();
     begin_run("second");
     create("ann/job", {kOrder}).value();
     ASSERT_TRUE(is_taken(first));
@@ -327,7 +329,7 @@ TEST_F(AbandonedPieces, MakeWayForTheSameMatrixInWholeParts) {
 
 TEST_F(AbandonedPieces, MakeWayForAnotherMatrixInWholeParts) {
   cluster.run([&] {
-    leave_pieces();
+    begin_run("~first"), leave_pieces();
     begin_run("second");
     create("ann/job", {kOrder}).value();
     ASSERT_TRUE(is_taken(System("ann/job", kOrder, 2)));
@@ -337,8 +339,8 @@ TEST_F(AbandonedPieces, MakeWayForAnotherMatrixInWholeParts) {
 
 TEST_F(AbandonedPieces, MakeWayForPiecesThatAreCutDifferently) {
   cluster.run([&] {
-    leave_pieces();
-    begin_run("second");
+    begin_run("~first"), leave_pieces();
+    begin_run("~second");
     create("ann/job", {kOrder}).value();
     std::ignore = put_columns(first, 1, kSent);
     begin_run("third");
@@ -353,8 +355,8 @@ TEST_F(AbandonedPieces, MakeWayForPiecesThatAreCutDifferently) {
 TEST_F(AbandonedPieces, MakeWayThoughAllPiecesFitAndOnlyTheirPartsDoNot) {
   resize_disks(6);
   cluster.run([&] {
-    leave_pieces();
-    begin_run("second");
+    begin_run("~first"), leave_pieces();
+    begin_run("~second");
     create("ann/job", {kOrder}).value();
     put_columns(first, 1, kSent).value();
     begin_run("third");
@@ -363,6 +365,43 @@ TEST_F(AbandonedPieces, MakeWayThoughAllPiecesFitAndOnlyTheirPartsDoNot) {
       for (Index column = 0; column < kSent; column += 100) put_columns(first, column, column + 100).value();
       finish().value();
     }));
+  });
+}
+
+TEST_F(AbandonedPieces, ThatAreFlushedKeepALaterRunWaitingAndOutliveIt) {
+  cluster.run([&] {
+    leave_pieces();
+    begin_run("second");
+    EXPECT_FALSE(is_taken(System("ann/job", kOrder, 2)));
+    EXPECT_EQ(claim().state(), pb::Claim::GRANTED);  // so it has filled no disk
+    begin_run("first");
+    create("ann/job", {kOrder}).value();
+    EXPECT_TRUE(succeeds_in_time([&] { finish().value(); }));
+  });
+}
+
+TEST_F(AbandonedPieces, ThatAreFlushedMakeWayOnceTheirRunIsEnded) {
+  cluster.run([&] {
+    leave_pieces();
+    begin_run("second");
+    ASSERT_FALSE(create("ann/job", {kOrder}));
+    const auto end = [](Worker& w) { return w.uploads().end_run("ann/job", run_called("first", "ann/job")); };
+    cluster.at("b1", end).value();
+    ASSERT_TRUE(is_taken(System("ann/job", kOrder, 2)));
+    EXPECT_TRUE(cluster.result("a1", "ann/job"));
+  });
+}
+
+TEST_F(AbandonedPieces, ThatAreFlushedMakeWayOnceTheyHaveExpired) {
+  cluster.run([&] {
+    leave_pieces();
+    begin_run("second");
+    const Instant start = now();
+    const Seconds expiry(cluster.settings.upload_expiry_s);
+    while (!create("ann/job", {kOrder}) && now() - start < 2 * expiry) sleep_for(Seconds(3));
+    EXPECT_GT(now() - start, expiry);
+    ASSERT_TRUE(is_taken(System("ann/job", kOrder, 2)));
+    EXPECT_TRUE(cluster.result("a1", "ann/job"));
   });
 }
 
