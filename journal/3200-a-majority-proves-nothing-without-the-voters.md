@@ -19,7 +19,7 @@ A power cut keeps the voters' keys, so covered faults need no operator, as befor
 The 30 s for which such a founding used to wait for the absent are gone too.
 
 **Left.** If all the voters go back to copies from before the removal, and only the removed workers start, every disk is as after a power cut with a minority lost. The members then stay out with their data until an operator imports them.
-A copy from before the cluster's very first founding is as good as none, so then it takes every worker too.
+A copy from before the cluster's very first founding is as good as none, so then it takes every worker too. [3210](3210-voters-vouch-by-their-forebears.md) changed that.
 
 **Wrong guesses.** At first the keys had to be of the latest generation. Two seeds of the simulation then waited for good after covered faults: a power cut just after a founding left a copy that lacked it. So an earlier generation's keys vouch too, and a claim that erases them notes that they did.
 The simulation's operator gave a dead worker up without telling the clients' model. One seed of 1,000 then took a right refusal, for too little memory, for a broken promise.

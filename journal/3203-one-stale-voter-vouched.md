@@ -9,7 +9,7 @@
 **Fix.** The charter says whether under half of the voters had a database. The voters enter that into etcd, where it stays through further power cuts until a generation is founded. Such keys vouch for nobody, and nor do those of a cluster whose voters have yet to speak.
 Starting empty instead would have been one line. But after a power cut with three disks lost, two voters that are slow to boot would then cost every job its checkpoint.
 
-**Left.** A second power cut in the moment before the voters have entered it.
+**Left.** A second power cut in the moment before the voters have entered it, until [3210](3210-voters-vouch-by-their-forebears.md).
 
 **Test.** `test_one_voters_old_disk_does_not_vouch_for_a_majority_of_the_workers`.
 

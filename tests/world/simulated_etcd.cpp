@@ -195,11 +195,17 @@ std::vector<control::Entry> SimulatedEtcd::entries(const control::KeyRange& keys
   return entries;
 }
 
-void SimulatedEtcd::roll_back(Snapshot snapshot) {
+void SimulatedEtcd::start_anew(Snapshot seed, control::Forebears forebears) {
   if (!seats_.empty()) earlier_[cluster_] = history_;
-  history_ = std::move(snapshot);
+  history_ = std::move(seed);
   damaged_.clear();
   ++cluster_;
+  forebears_ = std::move(forebears);
+  if (seats_.empty()) return;
+  pb::etcd::Txn note;
+  pb::etcd::Put& put = *note.add_if_held()->mutable_put();
+  put.set_key(control::kForebearsKey), put.set_value(control::encode_forebears(cluster_, forebears_));
+  history_.apply(note, world_.now());
 }
 
 void SimulatedEtcd::supervise() {
@@ -228,7 +234,8 @@ void SimulatedEtcd::review_membership(Node& voter) {
     // The freshest database lacks the last moments, or more if its voter lagged.
     Snapshot copy = history_;
     copy.lose_tail(Seconds(world_.timeline().fraction() * (world_.timeline().happens(0.2) ? 8 : 0.2)));
-    roll_back(std::move(copy));
+    forebears_.push_back(cluster_);
+    start_anew(std::move(copy), forebears_);
     leader_ = &voter;
   }
   for (const Node* member : heard) seats_[member] = {member->starts(), cluster_};

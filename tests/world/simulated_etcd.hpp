@@ -8,6 +8,7 @@
 
 #include "control/etcd/etcd_transport.hpp"
 #include "control/etcd/key_value.hpp"
+#include "control/voter/forebears.hpp"
 #include "core/config.hpp"
 #include "tests/world/key_history.hpp"
 #include "tests/world/world.hpp"
@@ -32,7 +33,7 @@ class SimulatedEtcd {
   const std::vector<Node*>& voters() const { return voters_; }
   Node& leader() const { return *leader_; }  // or the last one
   // The disaster: a new, empty cluster.
-  void rebuild() { roll_back({}); }
+  void rebuild() { start_anew({}, {}); }
   // From now on the voter has a database of its own, by which it answers and judges conditions.
   void damage(const Node& voter, const std::string& key,
               const std::function<void(pb::etcd::Entry&)>& change) {
@@ -42,7 +43,7 @@ class SimulatedEtcd {
   // What voters without a quorum do: a new cluster, with a copy of some earlier keys and revisions.
   using Snapshot = KeyHistory;
   Snapshot snapshot() const { return history_; }
-  void roll_back(Snapshot snapshot);
+  void roll_back(Snapshot snapshot) { start_anew(std::move(snapshot), {control::kUnnamedForebears}); }
   Index clusters() const { return Index(cluster_); }
   // From now on the voters act as their supervisors do. A member lives as long as its process, and is
   // replaced by a quorum. Without one, a majority starts a new cluster, and the others go on answering for
@@ -64,6 +65,7 @@ class SimulatedEtcd {
   class Transport;
   using Reply = control::EtcdTransport::Done;
 
+  void start_anew(Snapshot seed, control::Forebears forebears);
   void travel(const Address& from, const Address& to, std::function<void()> arrive);
   void in_turn(const Address& voter, std::function<void()> serve);
   void receive(Node& voter, const Address& sender, const control::EtcdCall& call, Instant give_up_at,
@@ -82,6 +84,7 @@ class SimulatedEtcd {
   Index members_ = 0;
   Node* leader_ = nullptr;
   control::ClusterId cluster_ = 1;
+  control::Forebears forebears_;
   std::optional<Instant> election_ends_;
   std::map<std::string, Instant> last_led_;  // by voter
   std::map<std::string, Instant> applied_to_;

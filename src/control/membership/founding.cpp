@@ -8,7 +8,6 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/membership/doubt.hpp"
-#include "control/voter/published_seed.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
@@ -170,8 +169,7 @@ Status Founder::attempt(const Orders& given, const Restore& restore) {
                                   {kWorkers.all()},
                                   {kJobs.all(), 1},
                                   {KeyRange::only(kPulseKey)},
-                                  {KeyRange::only(kSeedJudgedKey)},
-                                  {KeyRange::only(kSeedMayBeStaleKey)}};
+                                  {KeyRange::only(kForebearsKey)}};
     const Outcome seen = etcd_.commit({.reads = reads}).value();
     const bool is_founded = is_founded_on(seen.cluster, generation_in(seen.single(0)));
     const Orders orders = remaining(given, rows_in(seen.reads[2]), is_founded);
@@ -238,7 +236,7 @@ Survey Founder::survey(const Outcome& seen, const Orders& orders) {
   survey.generation = generation_in(seen.single(0));
   survey.listed = rows_in(seen.reads[2]);
   survey.lists_jobs = !seen.reads[3].empty();
-  survey.seed_may_be_stale = seed_may_be_stale(seen.single(5), seen.single(6), seen.cluster);
+  survey.forebears = forebears_in(seen.single(5), seen.cluster);
   const Roster roster = roster_of(survey.listed, {});
   Names asked = Electorate(roster).all_but({});
   asked.insert(orders.imports.begin(), orders.imports.end());
@@ -379,6 +377,7 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
   for (const auto& [name, record] : plan.roster) {
     if (!record.given_up() && !plan.emptied.contains(name)) root.add_items(item_of_worker(name));
   }
+  root.add_items(item_of_etcd(fence.cluster));
   std::ranges::sort(*root.mutable_items());
   line.Add(fence.ballot);
   if (line.size() > kLongestLine) line.erase(line.begin());
@@ -396,7 +395,6 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
   generation.set_active_format(generation.least_format());  // the keepers have it on disk
   const Transaction declare{.conditions = {fence.condition()},
                             .puts = {{kGenerationKey, encode_generation(generation)}, {fence.key(), ""}},
-                            .erasures = {KeyRange::only(kSeedMayBeStaleKey)},
                             .reads = {{KeyRange::only(kGenerationKey)}}};
   const Outcome declared = etcd_.commit(declare).value();
   if (declared.cluster != fence.cluster || declared.single(0).value != declare.puts[0].value)

@@ -6,6 +6,7 @@
 
 #include "control/membership/doubt.hpp"
 #include "control/membership/generations.hpp"
+#include "core/digest.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
@@ -227,13 +228,24 @@ bool was_left_for(const pb::Standing& one, const pb::Standing& other, const Surv
 
 }  // namespace
 
-// After a power cut their keys may lack the last moments, and so a whole founding.
+std::uint64_t item_of_etcd(ClusterId cluster) { return checksum(fmt::format("etcd/{}", cluster)); }
+
+// After a power cut their keys may lack the last moments, and so a whole founding, even the first.
 bool voters_vouch_for_roster(const Survey& survey) {
   const pb::Generation& generation = survey.generation;
   if (is_founded_on(survey.cluster, generation)) return true;
-  if (survey.seed_may_be_stale) return false;
+  Forebears known = survey.forebears;
+  known.push_back(survey.cluster);
+  const bool have_seen_root = std::ranges::any_of(known, [&](ClusterId cluster) {
+    return std::ranges::binary_search(survey.latest.root().items(), item_of_etcd(cluster));
+  });
+  const bool keys_were_whole = generation.founded() || generation.vouches() || generation.ballot() == 0;
+  const bool keys_are_whole = std::ranges::count(known, kUnnamedForebears) > 0 ||
+                              (keys_were_whole && std::ranges::count(known, generation.cluster()) > 0);
+  if (!have_seen_root && !keys_are_whole) return false;
   if (generation.vouches()) return true;
-  if (generation.line().empty()) return survey.hints_are_current && survey.lists_jobs;  // data format 1 or 2
+  if (generation.line().empty())
+    return have_seen_root || (survey.hints_are_current && survey.lists_jobs);  // data format 1 or 2
   return survey.hints_are_current || descends_from(survey.latest.root().line(), last_of(generation.line()));
 }
 

@@ -2,6 +2,7 @@
 
 #include "control/membership/electorate.hpp"
 #include "control/membership/standing.hpp"
+#include "control/voter/forebears.hpp"
 
 // Whether a generation can be founded, on what, and with whom. No I/O. The invariants:
 //
@@ -35,12 +36,14 @@ struct Survey {
   pb::Standing latest;  // of the answers, but not of an import; whole
   // etcd's keys are a part of the history of `latest`'s generation, or of a later one.
   bool hints_are_current = false;
-  bool seed_may_be_stale = false;    // see published_seed.hpp
-  std::map<Ballot, Roster> rosters;  // by root, if disks of several histories answer
+  Forebears forebears = {kUnnamedForebears};  // of `cluster`
+  std::map<Ballot, Roster> rosters;           // by root, if disks of several histories answer
 };
 
-// Whether the voters have keys of the latest answer's history. See invariant 1.
+// Whether the voters would know of any worker that the latest answer's history has removed. See invariant 1.
 bool voters_vouch_for_roster(const Survey& survey);
+// For the root of a generation that is founded on that cluster.
+std::uint64_t item_of_etcd(ClusterId cluster);
 
 // By its root, and then by its roster.
 bool is_later(const pb::Standing& one, const pb::Standing& other);

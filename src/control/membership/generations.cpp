@@ -150,7 +150,7 @@ void Generations::join(const Entry& entry, ClusterId cluster) {
     // again.
     probe("control.generation_outbid");
     pb::Generation ended = generation;
-    ended.set_founded(false), ended.clear_founder(), ended.set_ballot(own.promise());
+    ended.set_founded(false), ended.set_vouches(true), ended.clear_founder(), ended.set_ballot(own.promise());
     etcd_
         .commit({.conditions = {fence.condition()},
                  .puts = {{kGenerationKey, encode_generation(ended)}, {fence.key(), ""}}})

@@ -10,8 +10,8 @@
 #include "control/etcd/etcd_client.hpp"
 #include "control/voter/database_check.hpp"
 #include "control/voter/database_space.hpp"
+#include "control/voter/forebears.hpp"
 #include "control/voter/old_database.hpp"
-#include "control/voter/published_seed.hpp"
 #include "control/voter/published_sites.hpp"
 #include "control/voter/voter_certificates.hpp"
 #include "control/voter/voter_releases.hpp"
@@ -63,8 +63,10 @@ void EtcdHost::run(const Start& start) {
   Scope beside;
   beside.spawn([&] { files_.clear_scratch(); });
   const auto begin_upkeep = [&] {
-    beside.spawn([&] {
-      while (!capture([&] { files_.note_vote(start.charter); })) sleep_for(kTick);
+    pb::Charter charter = start.charter;
+    charter.set_cluster(cluster_);
+    beside.spawn([&, charter] {
+      while (!capture([&] { files_.note_vote(charter); })) sleep_for(kTick);
       sleep_for(kTimeToFetchSeed);
       files_.drop_old_database();
     });
@@ -75,9 +77,9 @@ void EtcdHost::run(const Start& start) {
     });
     beside.spawn([&] { await_damage_and_turn(), is_damaged = true; });
     beside.spawn([&] { follow_format(*connect_to_etcd(loop_, config_), config_.name); });
-    beside.spawn([&] {
+    beside.spawn([&, charter] {
       const auto etcd = connect_to_etcd(loop_, config_);
-      publish_seed(*etcd, start.charter.seed().may_be_stale());
+      publish_forebears(*etcd, charter.cluster(), forebears_of(charter));
       publish_sites(*etcd, config_.sites());
       if (config_.tls.certificate.empty()) return;
       publish_expiry(*etcd, config_.name, net::tls::expiry_of(config_.tls.certificate));
@@ -126,6 +128,7 @@ MemberHost::Report EtcdHost::ask_for_report() {
   const auto status = capture(
       [&] { return etcd_.call<pb::etcd::StatusReply>(kStatusMethod, pb::etcd::Nothing(), kTimeToAnswer); });
   if (!status) return {};
+  cluster_ = status->header().cluster_id();
   const std::uint64_t seat = status->header().member_id();
   return {seat, !status->learner(), status->leader() != 0, status->leader() == seat};
 }

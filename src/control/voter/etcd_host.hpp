@@ -39,6 +39,7 @@ class EtcdHost final : public MemberHost {
   VoterFiles files_;
   std::weak_ptr<EtcdProcess> process_;
   bool knows_members_ = false;
+  ClusterId cluster_ = 0;  // as its etcd last reported
 };
 
 }  // namespace farsolve::control

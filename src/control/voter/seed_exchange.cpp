@@ -1,5 +1,6 @@
 #include "control/voter/seed_exchange.hpp"
 
+#include "control/voter/forebears.hpp"
 #include "core/validation.hpp"
 
 namespace farsolve::control {
@@ -64,9 +65,16 @@ bool SeedExchange::complete(pb::Charter& charter) {
       std::ranges::none_of(founders, has_voted) ||
       2 * sound_among(candidates_among(databases), voters_.all.size()).size() >= voters_.all.size();
   if (!chosen || !have_room(founders, databases[*chosen].size(), voters_.all.size())) return is_freshest;
-  const auto has_database = [](const auto& founder) { return founder.second.revision() != 0; };
-  charter.mutable_seed()->set_may_be_stale(2 * std::ranges::count_if(founders, has_database) <
-                                           std::ssize(voters_.all));
+  const pb::Charter& kept = databases[*chosen].charter();
+  // One without a charter, beside one with, may be no more than a copy of a stale seed.
+  const auto has_database = [&](const auto& founder) {
+    return founder.second.revision() != 0 && (has_voted(founder) || kept.token() == 0);
+  };
+  if (2 * std::ranges::count_if(founders, has_database) < std::ssize(voters_.all)) {
+    charter.mutable_seed()->set_may_be_stale(true);
+  } else {
+    for (const ClusterId cluster : forebears_after(kept)) charter.mutable_seed()->add_forebears(cluster);
+  }
   charter.mutable_seed()->set_voter(*chosen);
   charter.mutable_seed()->set_size(databases[*chosen].size());
   charter.mutable_seed()->set_checksum(databases[*chosen].checksum());

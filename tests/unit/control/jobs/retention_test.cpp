@@ -123,7 +123,7 @@ TEST_F(RetentionPolicy, KeepsABorrowedMatrixUntilTheBorrowersEndingIsOnRecord) {
   });
 }
 
-TEST_F(RetentionPolicy, ARebuiltEtcdIsNotBelievedUntilItIsReconciled) {
+TEST_F(RetentionPolicy, AnEtcdThatStartedAnewIsNotBelievedUntilItIsReconciled) {
   cluster.run([&] {
     const auto refusal_at = [&](const std::string& name) {
       return refusal(cluster.on(name, [&](Worker& worker) {
@@ -137,7 +137,7 @@ TEST_F(RetentionPolicy, ARebuiltEtcdIsNotBelievedUntilItIsReconciled) {
       eventually([&] { return may_end; });
     };
     cluster.world.node("d2").crash();
-    cluster.etcd.rebuild();
+    cluster.etcd.roll_back(cluster.etcd.snapshot());
     EXPECT_EQ(refusal_at("b1"), Code::unavailable);
     cluster.world.node("c1").wipe();
     cluster.world.node("c1").restart();

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "farsolve/voter.pb.h"
+
 namespace farsolve::control {
 namespace {
 
@@ -149,6 +151,33 @@ TEST_F(Founding, TakesAMajorityForTheLatestOnlyBesideTheVotersKeys) {
 
   let_voters_keep_the_upgrade();
   EXPECT_FALSE(plan()->is_in_doubt);
+}
+
+TEST_F(Founding, NeedsNoKeysOfVotersWhoseForebearSawTheFounding) {
+  answer_upgraded({"a1", "b1", "c1"}, roster_with(five));
+  for (auto& [name, answer] : survey.answers)
+    answer.mutable_standing()->mutable_root()->add_items(item_of_etcd(77));
+  survey.forebears = {78};
+  EXPECT_FALSE(plan());
+  survey.forebears = {77, 78};
+  EXPECT_FALSE(plan().value().is_in_doubt);
+}
+
+TEST_F(Founding, DistrustsAStaleSeedThroughFurtherPowerCuts) {
+  answer_upgraded({"a1", "b1", "c1"}, roster_with(five)), let_voters_keep_the_upgrade();
+  survey.generation.set_cluster(77), survey.generation.set_ballot(last_of(survey.generation.line()));
+  survey.generation.set_founded(true);
+  pb::Charter charter;
+  charter.set_token(1), charter.set_cluster(78);
+  charter.mutable_seed()->add_forebears(77);
+  survey.forebears = forebears_after(charter);
+  EXPECT_TRUE(plan());
+
+  charter.mutable_seed()->Clear(), charter.mutable_seed()->set_may_be_stale(true);
+  survey.forebears = forebears_after(charter);
+  EXPECT_FALSE(plan());
+  survey.generation.set_cluster(78), survey.generation.set_founded(false);
+  EXPECT_FALSE(plan()) << "a founding that was only begun there proves nothing";
 }
 
 TEST_F(Founding, GoesByALoweredFoundingWorkers) {
