@@ -21,6 +21,9 @@ add_layer(src/core FOLDERS . api runtime disk
           USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
                tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads PkgConfig::systemd)
 set_source_files_properties(src/core/release.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
+add_layer(src/codec FOLDERS base kernels low_rank . USES core PkgConfig::zstd)
+target_compile_options(codec PRIVATE -fopenmp-simd)  # only for sums that may be taken in any order
+set_target_properties(codec PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 add_layer(src/numeric FOLDERS . kernels kernels/simd lu system gate refinement verdict
           low_rank/compression low_rank/ordering
           low_rank/fine low_rank/cross low_rank/skeleton low_rank

@@ -2,6 +2,9 @@ file(GLOB numeric_sources CONFIGURE_DEPENDS numeric/*.cpp)
 add_executable(numeric_bench ${numeric_sources})
 target_link_libraries(numeric_bench PRIVATE numeric examples CLI11::CLI11)
 
+add_executable(codec_bench codec/main.cpp)
+target_link_libraries(codec_bench PRIVATE codec CLI11::CLI11)
+
 add_executable(store_bench store/store_bench.cpp)
 target_link_libraries(store_bench PRIVATE store net)
 

@@ -1,0 +1,79 @@
+#include "codec/decoder.hpp"
+
+#include "codec/base/default_arithmetic.hpp"
+#include "codec/low_rank/factor_code.hpp"
+
+namespace farsolve::codec {
+
+Result<Outline> outline_of(std::string_view coded) {
+  return capture([&] {
+    ByteReader bytes(coded);
+    const Shape shape = read_header(bytes);
+    return Outline{shape, kOutlineBytes + bytes.read<std::uint32_t>()};
+  });
+}
+
+Decoder::Decoder(const Kernels& kernels) : kernels_(kernels), integers_(kernels), residual_(kernels) {}
+
+Status Decoder::decode(std::string_view coded, Tile into) {
+  require(into.stride >= into.shape.row_numbers(), "a tile's rows do not overlap");
+  const DefaultArithmetic arithmetic;
+  return capture([&] {
+    ByteReader rest(coded);
+    expect(read_header(rest) == into.shape, "it has the shape of its place in the matrix");
+    ByteReader tree(rest.field());
+    walk(tree, {.shape = into.shape}, [&](const Piece& piece, const Factors* factors) {
+      const Tile place = into.block(piece.row, piece.col, piece.shape.rows, piece.shape.cols);
+      if (piece.part == Part::whole) return decode_leaf(rest, factors, place);
+      const Tile part{part_.reserve(piece.shape.numbers()), piece.shape, piece.shape.cols};
+      decode_leaf(rest, factors, part);
+      for (Index i = 0; i < piece.shape.rows; ++i) {
+        double* const row = place[i] + (piece.part == Part::imaginary);
+        for (Index j = 0; j < piece.shape.cols; ++j) row[2 * j] = part[i][j];
+      }
+    });
+    tree.expect_end(), rest.expect_end();
+  });
+}
+
+Result<std::vector<Leaf>> Decoder::factors(std::string_view coded) {
+  const DefaultArithmetic arithmetic;
+  return capture([&] {
+    ByteReader bytes(coded);
+    const Shape shape = read_header(bytes);
+    ByteReader tree(bytes.field());
+    std::vector<Leaf> leaves;
+    walk(tree, {.shape = shape}, [&](const Piece& piece, const Factors* factors) {
+      leaves.push_back({piece, factors ? std::optional(*factors) : std::nullopt});
+    });
+    tree.expect_end();
+    return leaves;
+  });
+}
+
+void Decoder::walk(ByteReader& tree, const Piece& piece, const Visit& visit) {
+  switch (tree.read<Node>()) {
+    case Node::unpredicted:
+      return visit(piece, nullptr);
+    case Node::predicted:
+      factors_.shape = piece.shape;
+      integers_.start(tree), read_factors(integers_, kernels_, factors_), integers_.finish();
+      return visit(piece, &factors_);
+    case Node::quarters:
+      expect(piece.can_be_quartered(), "only pieces of 32 rows and columns or more have quarters");
+      for (const Piece& quarter : piece.quarters()) walk(tree, quarter, visit);
+      return;
+    case Node::apart:
+      expect(piece.shape.parts == 2, "only complex pieces have two parts");
+      for (const Piece& part : piece.parts()) walk(tree, part, visit);
+      return;
+  }
+  expect(false, "its nodes are of known kinds");
+}
+
+void Decoder::decode_leaf(ByteReader& rest, const Factors* factors, Tile into) {
+  if (factors == nullptr) return plain_.read(rest, into);
+  integers_.start(rest), residual_.read(integers_, *factors, into), integers_.finish();
+}
+
+}  // namespace farsolve::codec

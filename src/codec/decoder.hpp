@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "codec/layout.hpp"
+#include "codec/low_rank/residual_code.hpp"
+#include "codec/plain_forms.hpp"
+
+// All of these take any bytes at all, and fail with corrupt if they are no tile. The format has no checksum:
+// altered bytes may well be another tile.
+namespace farsolve::codec {
+
+struct Outline {
+  Shape shape;
+  Bytes factors_end;  // Decoder::factors needs only so many of the first bytes
+};
+
+inline constexpr Bytes kOutlineBytes = 10;
+
+// From the first kOutlineBytes.
+Result<Outline> outline_of(std::string_view coded);
+
+struct Leaf {
+  Piece piece;
+  std::optional<Factors> factors;  // without them, only decoding tells its entries
+};
+
+// Gives the same bits on every processor, whatever rounding or flushing the caller has set. One thread uses
+// it at a time, and should keep it from tile to tile, with the memory that it works in.
+class Decoder {
+ public:
+  explicit Decoder(const Kernels& kernels = fastest_kernels());
+
+  // `into` must have the coded shape, which bounds the time and the memory. After a failure it holds
+  // anything.
+  Status decode(std::string_view coded, Tile into);
+
+  // The leaves cover each number of the tile once.
+  Result<std::vector<Leaf>> factors(std::string_view coded);
+
+ private:
+  // The factors are null if the piece has none.
+  using Visit = std::function<void(const Piece&, const Factors*)>;
+  void walk(ByteReader& tree, const Piece& piece, const Visit& visit);
+  void decode_leaf(ByteReader& rest, const Factors* factors, Tile into);
+
+  const Kernels& kernels_;
+  IntegerReader integers_;
+  ResidualCode residual_;
+  PlainReader plain_;
+  Factors factors_;
+  Scratch<double> part_;
+};
+
+}  // namespace farsolve::codec

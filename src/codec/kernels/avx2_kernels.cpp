@@ -1,0 +1,34 @@
+#include "codec/kernels/kernels.hpp"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#define FARSOLVE_TARGET [[gnu::target("avx2,fma,bmi,bmi2,lzcnt,popcnt")]]
+
+namespace farsolve::codec {
+namespace {
+
+constexpr Index kLanes = 4, kVectorsInPatch = 2;
+using Vector = __m256d;
+
+FARSOLVE_TARGET [[gnu::always_inline]] inline Vector fused(Vector a, Vector b, Vector c) {
+  return _mm256_fmadd_pd(a, b, c);
+}
+FARSOLVE_TARGET [[gnu::always_inline]] inline Vector swap_pairs(Vector x) {
+  return _mm256_permute_pd(x, 0x5);
+}
+
+}  // namespace
+}  // namespace farsolve::codec
+
+#include "codec/kernels/integers.hpp"
+#endif
+
+const farsolve::codec::Kernels* farsolve::codec::avx2_kernels() {
+#ifdef __x86_64__
+  static constexpr Kernels kKernels = looped_kernels("avx2");
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("bmi2"))
+    return &kKernels;
+#endif
+  return nullptr;
+}

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "codec/low_rank/integer_code.hpp"
+#include "codec/low_rank/prediction.hpp"
+
+// A tile minus its prediction, in units of the last place. The error is about the same along a row and down a
+// column, whatever the entry. So an integer's order is a level for the row, plus an offset that the column
+// learns from its symbols, minus the prediction's exponent.
+namespace farsolve::codec {
+
+class ResidualCode {
+ public:
+  explicit ResidualCode(const Kernels& kernels) : kernels_(kernels), prediction_(kernels) {}
+
+  // `noise` is the log₂ of a usual error, before the scales. If the tile `has_zeros`, a prediction of about
+  // that size stands for zero. False if the residual is over the writer's budget.
+  bool write(ConstTile tile, const Factors& factors, double noise, bool has_zeros, IntegerWriter& to);
+  // Throws Failure.
+  void read(IntegerReader& from, const Factors& factors, Tile tile);
+
+ private:
+  void start(const Factors& factors);
+  PredictedRow predict(const Factors& factors, Index i);
+
+  const Kernels& kernels_;
+  Prediction prediction_;
+  IntegerRow row_;
+  int spare_bits_ = 0;
+  int least_exponent_ = 0;  // of a prediction that is not zero: biased, and before the scales
+  Scratch<Small> col_scales_, offsets_, exponents_;
+};
+
+}  // namespace farsolve::codec
