@@ -345,3 +345,4 @@
 - 3400 [Cores for each test, and what a failure leaves](3400-cores-for-each-test.md)
 - 3430 [An upgrade can be undone until it is finished](3430-an-upgrade-can-be-undone-until-it-is-finished.md)
 - 3503 [Flushed rows go only when they expire, or by their owner's word](3503-flushed-rows-wait-for-nobody-and-go-for-nobody.md)
+- 3505 [One table of a job's stages](3505-one-table-of-a-jobs-stages.md)

@@ -8,6 +8,7 @@
 #include "control/etcd/pins_key.hpp"
 #include "control/jobs/binding.hpp"
 #include "control/jobs/job_table.hpp"
+#include "control/jobs/lifecycle.hpp"
 #include "control/jobs/matrix_use.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
@@ -27,64 +28,12 @@ constexpr int kMaxRounds = 64;
 constexpr std::size_t kMostOperations = 100;
 constexpr Bytes kMostBytes = 512 * kKiB;
 
-bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
-  return a.SerializeAsString() == b.SerializeAsString();  // unlike a comparison of fields, true of NaN
-}
-
-bool same_input(const pb::Job& a, const pb::Job& b) {
-  return a.n() == b.n() && a.rhs_count() == b.rhs_count() && a.dtype() == b.dtype() &&
-         a.input_digest() == b.input_digest() && same(a.matrix(), b.matrix()) && same(a.rhs(), b.rhs());
-}
-
-// Whoever pins a patched matrix keeps the numbers of all its lenders.
-bool has_only_own_numbers(const pb::Job& job) {
-  const auto is_own = [&](const std::string& id) { return owner_of(id) == owner_of(job.id()); };
-  return is_own(matrix_id_of(job)) && std::ranges::all_of(lenders_of(job), is_own);
-}
-
 // Nothing can take the id over any more, and the record of a cancellation must fit a page.
 void forget_rivals(pb::Job& job) {
   job.clear_other_readers();
   if (job.uploads_size() < 2) return;
   for (pb::Upload& upload : *job.mutable_uploads())
     upload.clear_label(), upload.clear_group(), upload.clear_origin();
-}
-
-// Promise 3: an id names one input, and ends once.
-Status check_change(const pb::Job& before, const pb::Job& after) {
-  if (after.id() != before.id()) return error(Code::invalid, "A job's id cannot change.");
-  if (after.state() == pb::DELETED) return {};
-  if (pins_matrix(after) && !pins_matrix(before) && !has_only_own_numbers(after))
-    return error(Code::denied, "only the owner of a matrix may keep it; submit the job without that option");
-  if (has_ended(before.state())) {
-    pb::Job allowed = before;
-    *allowed.mutable_shared_with() = after.shared_with();
-    *allowed.mutable_suspended_readers() = after.suspended_readers();
-    if (after.has_pin()) *allowed.mutable_pin() = after.pin();
-    if (after.contested()) allowed.set_contested(true);
-    if (after.recorded_state() == before.state()) allowed.set_recorded_state(before.state());
-    if (!after.acknowledgement_unrecorded()) allowed.clear_acknowledgement_unrecorded();
-    if (awaits_acknowledgement(before)) {
-      if (!after.has_provisional()) allowed.clear_provisional(), allowed.set_acknowledgement_unrecorded(true);
-      *allowed.mutable_stored_at_sites() = after.stored_at_sites();
-      allowed.mutable_timing()->set_acknowledged_at_s(after.timing().acknowledged_at_s());
-      if (after.has_claim()) *allowed.mutable_claim() = after.claim();
-      allowed.set_parity_wan_bytes(after.parity_wan_bytes());
-    }
-    allowed.set_takes_parts_again(after.takes_parts_again());
-    allowed.set_parts_requested_at_s(after.parts_requested_at_s());
-    *allowed.mutable_wanted_parts() = after.wanted_parts();
-    if (same(allowed, after)) return {};
-    return error(Code::conflict, "Job {} has ended and can only be deleted.", before.id());
-  }
-  if (before.state() == pb::UPLOADING || (before.has_provisional() && after.state() == pb::UPLOADING))
-    return {};
-  if (after.state() == pb::UPLOADING || !same_input(before, after) ||
-      after.has_provisional() > before.has_provisional()) {
-    return error(Code::conflict, "Job {} has been acknowledged, so its input cannot change. Use another id.",
-                 before.id());
-  }
-  return {};
 }
 
 pb::Job outline_of(const pb::Job& job) {
