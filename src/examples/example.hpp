@@ -27,6 +27,12 @@ class Example {
     fill_rows(first_row, a, b);
   }
 
+  // Fills `a` with the entries in these rows and these different columns, row after row, to the same bits.
+  virtual void fill_block(std::span<const Index> rows, std::span<const Index> columns,
+                          std::span<double> a) const;
+  // Whether a block costs about as much as its entries. If not, it costs as much as its whole rows.
+  virtual bool has_cheap_blocks() const { return false; }
+
  private:
   virtual void fill_rows(Index first_row, std::span<double> a, std::span<double> b) const = 0;
 

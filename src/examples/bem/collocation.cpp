@@ -42,6 +42,40 @@ void Collocation::fill_rows(Index first_row, std::span<double> a, std::span<doub
   }
 }
 
+void Collocation::fill_block(std::span<const Index> rows, std::span<const Index> columns,
+                             std::span<double> a) const {
+  require(a.size() == rows.size() * columns.size(), "there is room for the block");
+  const Index count = std::ssize(mesh_.elements), width = std::ssize(columns);
+  std::vector<Index> wanted, place_of(count + 1, -1);
+  std::vector<Element> elements;
+  for (const Index j : columns) {
+    if (j / 3 == count || place_of[j / 3] >= 0) continue;
+    place_of[j / 3] = std::ssize(wanted);
+    wanted.push_back(j / 3), elements.push_back(mesh_.elements[j / 3]);
+  }
+  const FarField far_field(kelvin_, elements);
+  FarField::Influences far;
+  std::vector<Vec> entries(wanted.size());
+  for (Index r = 0; r < std::ssize(rows); ++r) {
+    const Index point = rows[r] / 3, component = rows[r] % 3;
+    if (point == count || place_of[point] >= 0) {  // its own entries come from all the others
+      Example::fill_block(rows.subspan(r, 1), columns, a.subspan(r * width, width));
+      continue;
+    }
+    const Vec source = mesh_.elements[point].centre;
+    for (Index w = 0; w < std::ssize(wanted); ++w) {
+      const Index k = w % FarField::kRun;
+      if (k == 0) far_field.compute(source, w / FarField::kRun, far);
+      entries[w] = far.is_near[k] == 0 ? far.block[k][component]
+                                       : Influence::of(kelvin_.integrate(source, mesh_.shapes[wanted[w]]),
+                                                       elements[w].supported, elements[w].given)
+                                             .block[component];
+    }
+    for (Index c = 0; const Index j : columns)
+      a[r * width + c++] = j / 3 == count ? 0 : entries[place_of[j / 3]][j % 3];
+  }
+}
+
 // Writes the three equations of an element's centre, or of the gauge, and returns their right-hand side.
 Vec Collocation::collocate(Index point, ThreeRows rows) const {
   const Index count = std::ssize(mesh_.elements);

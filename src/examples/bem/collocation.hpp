@@ -14,6 +14,10 @@ class Collocation : public Example {
 
   const Mesh& mesh() const { return mesh_; }
 
+  void fill_block(std::span<const Index> rows, std::span<const Index> columns,
+                  std::span<double> a) const override;
+  bool has_cheap_blocks() const override { return true; }
+
  private:
   using ThreeRows = std::array<double*, 3>;
 

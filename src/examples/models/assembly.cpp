@@ -24,6 +24,7 @@ struct Batch {
   };
 
   Index size = 0;
+  Index element[kBatch];  // in its region
   double x[kBatch], y[kBatch], z[kBatch], nx[kBatch], ny[kBatch], nz[kBatch], area[kBatch], reach[kBatch];
   std::vector<Term> terms;
 
@@ -31,12 +32,29 @@ struct Batch {
   Vec normal(Index k) const { return {nx[k], ny[k], nz[k]}; }
 };
 
-std::vector<Batch> batches_of(const Model::Region& region, const std::vector<Index>& column_of) {
+// Some of the columns, or all.
+struct Columns {
+  Index count;
+  std::vector<Index> of;                         // for each unknown; `count` if it is not among them
+  std::vector<std::vector<Batch>> batches = {};  // by region, of the elements that add to them
+
+  bool depend_on(const Model::Element& element) const {
+    const auto wanted = [&](const Sum& sum) {
+      return std::ranges::any_of(sum.terms, [&](const Sum::Term& term) { return of[term.unknown] < count; });
+    };
+    return count == std::ssize(of) || std::ranges::any_of(element.displacement, wanted) ||
+           std::ranges::any_of(element.traction, wanted);
+  }
+};
+
+std::vector<Batch> batches_of(const Model::Region& region, const Columns& columns) {
   std::vector<Batch> batches;
   for (const Model::Element& element : region.elements) {
+    if (!columns.depend_on(element)) continue;
     if (batches.empty() || batches.back().size == kBatch) batches.push_back({});
     Batch& batch = batches.back();
     const Index k = batch.size++;
+    batch.element[k] = &element - region.elements.data();
     const Vec centre = element.shape.centroid(), normal = element.shape.normal();
     batch.x[k] = centre.x, batch.y[k] = centre.y, batch.z[k] = centre.z;
     batch.nx[k] = normal.x, batch.ny[k] = normal.y, batch.nz[k] = normal.z;
@@ -45,11 +63,18 @@ std::vector<Batch> batches_of(const Model::Region& region, const std::vector<Ind
       const Sum sum =
           coefficient < 3 ? element.displacement[coefficient] : -1 * element.traction[coefficient - 3];
       for (const auto [unknown, weight] : sum.terms)
-        batch.terms.push_back({std::int16_t(k), coefficient, std::int32_t(column_of[unknown]), weight});
+        batch.terms.push_back({std::int16_t(k), coefficient, std::int32_t(columns.of[unknown]), weight});
       if (sum.constant != 0) batch.terms.push_back({std::int16_t(k), coefficient, -1, sum.constant});
     }
   }
   return batches;
+}
+
+Columns columns_of(const Model& model, std::span<const Index> unknowns) {
+  Columns columns{std::ssize(unknowns), std::vector<Index>(model.unknowns.size(), std::ssize(unknowns))};
+  for (Index j = 0; const Index unknown : unknowns) columns.of[unknown] = j++;
+  for (const Model::Region& region : model.regions) columns.batches.push_back(batches_of(region, columns));
+  return columns;
 }
 
 template <class Number>
@@ -79,6 +104,7 @@ Influence<Number> as(const Influence<double>& a) {
 // A term without a column goes to the right-hand side.
 template <class Number>
 struct Row {
+  const Columns& columns;
   Number* entries;
   Number rhs{};
 
@@ -93,11 +119,17 @@ class Assembly : public Example {
       : Example(std::ssize(model.unknowns), model.radians_per_s > 0 ? pb::COMPLEX128 : pb::FLOAT64),
         model_(std::move(model)),
         rows_(std::move(numbering.rows)),
-        column_of_(n()) {
+        unknowns_(std::move(numbering.columns)),
+        all_(columns_of(model_, unknowns_)) {
     require(std::ssize(model_.equations) == n(), "a model has an equation for each unknown");
-    for (Index j = 0; j < n(); ++j) column_of_[numbering.columns[j]] = j;
-    for (const Model::Region& region : model_.regions) batches_.push_back(batches_of(region, column_of_));
   }
+
+  void fill_block(std::span<const Index> rows, std::span<const Index> columns,
+                  std::span<double> a) const override {
+    dtype() == pb::COMPLEX128 ? fill_block_as<Phasor>(rows, columns, a)
+                              : fill_block_as<double>(rows, columns, a);
+  }
+  bool has_cheap_blocks() const override { return true; }
 
  private:
   void fill_rows(Index first_row, std::span<double> a, std::span<double> b) const override {
@@ -107,18 +139,45 @@ class Assembly : public Example {
   template <class Number>
   void fill_as(Index first_row, std::span<double> a, std::span<double> b) const {
     for (Index i = 0; i < std::ssize(b) / numbers_per_entry(dtype()); ++i) {
-      const Model::Equation& equation = model_.equations[rows_[first_row + i]];
-      Row<Number> row{reinterpret_cast<Number*>(a.data()) + i * n()};
-      std::fill_n(row.entries, n(), Number{});
-      if (equation.element) add_identity(equation.label, *equation.element, row);
-      add(Number{1}, equation.sum, row);
+      Row<Number> row{all_, reinterpret_cast<Number*>(a.data()) + i * n()};
+      compute(model_.equations[rows_[first_row + i]], row);
       reinterpret_cast<Number*>(b.data())[i] = row.rhs;
     }
   }
 
   template <class Number>
+  void fill_block_as(std::span<const Index> rows, std::span<const Index> columns, std::span<double> a) const {
+    const Index width = std::ssize(columns) * numbers_per_entry(dtype());
+    require(std::ssize(a) == std::ssize(rows) * width, "there is room for the block");
+    std::vector<Index> unknowns;
+    for (const Index j : columns) unknowns.push_back(unknowns_[j]);
+    const Columns some = columns_of(model_, unknowns);
+    std::vector<Number> entries(some.count + 1);
+    for (Index r = 0; r < std::ssize(rows); ++r) {
+      const Model::Equation& equation = model_.equations[rows_[rows[r]]];
+      const std::span<double> out = a.subspan(r * width, width);
+      // An element's own entries come from all the others.
+      if (equation.element &&
+          some.depend_on(model_.regions[equation.label.region].elements[*equation.element])) {
+        Example::fill_block(rows.subspan(r, 1), columns, out);
+        continue;
+      }
+      Row<Number> row{some, entries.data()};
+      compute(equation, row);
+      std::copy_n(entries.data(), some.count, reinterpret_cast<Number*>(out.data()));
+    }
+  }
+
+  template <class Number>
+  void compute(const Model::Equation& equation, Row<Number>& row) const {
+    std::fill_n(row.entries, row.columns.count, Number{});
+    if (equation.element) add_identity(equation.label, *equation.element, row);
+    add(Number{1}, equation.sum, row);
+  }
+
+  template <class Number>
   void add(Number factor, const Sum& sum, Row<Number>& row) const {
-    for (const auto [unknown, weight] : sum.terms) row.add(column_of_[unknown], weight * factor);
+    for (const auto [unknown, weight] : sum.terms) row.add(row.columns.of[unknown], weight * factor);
     row.add(-1, sum.constant * factor);
   }
 
@@ -135,9 +194,10 @@ class Assembly : public Example {
                                Index first, Index end, Row<Number>& row) const {
     Influence<Number> sum{};
     Coefficients<Number> coefficients;
-    for (Index e = 0; const Batch& batch : batches_[region]) {
+    for (const Batch& batch : row.columns.batches[region]) {
       by_centres(kernel, source, batch, &coefficients);
-      for (Index k = 0; k < batch.size; ++k, ++e) {
+      for (Index k = 0; k < batch.size; ++k) {
+        const Index e = batch.element[k];
         const Vec r = batch.centre(k) - source, normal = batch.normal(k);
         if (first <= e && e < end) {
           coefficients.set(k, {});
@@ -198,9 +258,8 @@ class Assembly : public Example {
   }
 
   const Model model_;
-  const std::vector<Index> rows_;
-  std::vector<Index> column_of_;
-  std::vector<std::vector<Batch>> batches_;  // by region
+  const std::vector<Index> rows_, unknowns_;
+  const Columns all_;
 };
 
 }  // namespace
