@@ -21,7 +21,7 @@ add_layer(src/core FOLDERS . api runtime disk
           USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
                tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads PkgConfig::systemd)
 set_source_files_properties(src/core/release.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
-add_layer(src/codec FOLDERS base kernels low_rank . USES core PkgConfig::zstd)
+add_layer(src/codec FOLDERS base kernels low_rank . order identity strips USES core PkgConfig::zstd)
 target_compile_options(codec PRIVATE -fopenmp-simd)  # only for sums that may be taken in any order
 set_target_properties(codec PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 add_layer(src/numeric FOLDERS . kernels kernels/simd lu system gate refinement verdict

@@ -1,0 +1,151 @@
+// A tree of cuts by planes. Above the clusters a cut follows a gap, by two means. Within one it halves.
+#include "codec/order/clustering.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "codec/order/spread.hpp"
+#include "core/vectorize.hpp"
+
+namespace farsolve::codec {
+namespace {
+
+constexpr Index kSmallestPart = 64;
+constexpr Index kMostUneven = 4;  // each side of a cut has at least one member in so many
+constexpr int kPowerSteps = 4, kMeansSteps = 8;
+
+using Vector = std::vector<float>;
+
+FARSOLVE_VECTORIZED float dot(const float* x, const Vector& y) {
+  float lanes[Points::kLanes] = {};
+  for (Index k = 0; k < std::ssize(y); k += Points::kLanes) {
+    for (Index l = 0; l < Points::kLanes; ++l) lanes[l] += x[k + l] * y[k + l];
+  }
+  for (Index half = Points::kLanes / 2; half > 0; half /= 2) {
+    for (Index l = 0; l < half; ++l) lanes[l] += lanes[l + half];
+  }
+  return lanes[0];
+}
+
+FARSOLVE_VECTORIZED void add(float factor, const float* x, Vector& to) {
+  for (Index k = 0; k < std::ssize(to); ++k) to[k] += factor * x[k];
+}
+
+// Members in the order of their places along an axis. Equal ones stay in the user's order.
+using Line = std::vector<std::pair<float, Index>>;
+
+Line line_up(const Points& points, std::span<const Index> members, const Vector& axis) {
+  Line line;
+  for (const Index member : members) line.emplace_back(dot(points[member], axis), member);
+  std::ranges::sort(line);
+  return line;
+}
+
+std::vector<Index> sample_of(std::span<const Index> members, Index most) {
+  std::vector<Index> sample = spread(std::ssize(members), most);
+  for (Index& place : sample) place = members[place];
+  return sample;
+}
+
+// By the power method, from the point that is furthest from the mean.
+Vector principal_axis(const Points& points, std::span<const Index> sample) {
+  Vector mean(points.dimension()), axis = mean, offset;
+  for (const Index member : sample) add(1.f / std::ssize(sample), points[member], mean);
+  float furthest = 0;
+  for (const Index member : sample) {
+    offset = mean, add(-1, points[member], offset);
+    if (const float distance = dot(offset.data(), offset); distance > furthest)
+      furthest = distance, axis = offset;
+  }
+  for (int step = 0; step < kPowerSteps; ++step) {
+    const float centre = dot(mean.data(), axis), length = std::sqrt(dot(axis.data(), axis)) + 1e-20f;
+    Vector next(points.dimension());
+    float total = 0;
+    for (const Index member : sample) {
+      const float along = (dot(points[member], axis) - centre) / length;
+      add(along, points[member], next), total += along;
+    }
+    add(-total, mean.data(), next);
+    axis = std::move(next);
+  }
+  return axis;
+}
+
+// The cut that leaves the least variance on its two sides, with at least `least` members on each.
+Index best_cut(const Line& line, Index least) {
+  const Index n = std::ssize(line);
+  double total = 0, before = 0, best = 0;
+  for (const auto& [place, member] : line) total += place - line[0].first;
+  Index cut = n / 2;
+  for (Index k = 1; k <= n - least; ++k) {
+    before += line[k - 1].first - line[0].first;
+    const double gap = total * k / n - before, gain = gap * gap / (double(k) * (n - k));
+    if (k >= least && gain > best) best = gain, cut = k;
+  }
+  return cut;
+}
+
+Vector axis_between_two_means(const Points& points, std::span<const Index> sample, Index least) {
+  Vector axis = principal_axis(points, sample);
+  for (int step = 0; step < kMeansSteps; ++step) {
+    const Line line = line_up(points, sample, axis);
+    const Index n = std::ssize(line), cut = best_cut(line, least);
+    std::ranges::fill(axis, 0);
+    for (Index k = 0; k < n; ++k) add(k < cut ? -1.f / cut : 1.f / (n - cut), points[line[k].second], axis);
+  }
+  return axis;
+}
+
+void take_order(const Line& line, std::span<Index> members) {
+  std::ranges::transform(line, members.begin(), [](const auto& entry) { return entry.second; });
+}
+
+// Puts one side first, and returns its size.
+Index cut_at_gap(const Points& points, std::span<Index> members) {
+  const std::vector<Index> sample = sample_of(members, kClusterSize);
+  const Line line =
+      line_up(points, members, axis_between_two_means(points, sample, std::ssize(sample) / kMostUneven));
+  take_order(line, members);
+  return best_cut(line, std::ssize(line) / kMostUneven);
+}
+
+void halve(const Points& points, std::span<Index> members) {
+  if (std::ssize(members) < 2 * kSmallestPart) return void(std::ranges::sort(members));
+  take_order(line_up(points, members, principal_axis(points, sample_of(members, 128))), members);
+  halve(points, members.first(members.size() / 2));
+  halve(points, members.subspan(members.size() / 2));
+}
+
+}  // namespace
+
+Order cluster(const Points& points, const Threads& threads) {
+  std::vector<Index> members(points.count()), ends;
+  std::iota(members.begin(), members.end(), 0);
+  std::vector<std::span<Index>> level;
+  if (!members.empty()) level.push_back(members);
+  while (!level.empty()) {
+    std::vector<Index> cuts(level.size());
+    threads(std::ssize(level), [&](Index k) {
+      if (std::ssize(level[k]) > kLargestCluster) {
+        cuts[k] = cut_at_gap(points, level[k]);
+      } else {
+        halve(points, level[k]);
+      }
+    });
+    std::vector<std::span<Index>> next;
+    for (Index k = 0; const std::span<Index> part : level) {
+      if (const Index cut = cuts[k++]; cut > 0) {
+        next.insert(next.end(), {part.first(cut), part.subspan(cut)});
+      } else {
+        ends.push_back(part.data() + part.size() - members.data());
+      }
+    }
+    level = std::move(next);
+  }
+  std::ranges::sort(ends);
+  std::adjacent_difference(ends.begin(), ends.end(), ends.begin());
+  return Order::of(std::move(members), ends).value();
+}
+
+}  // namespace farsolve::codec
