@@ -625,3 +625,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 3501 [The record of a job's shares is never erased to end one](3501-the-record-of-shares-is-never-erased.md)
 - 3502 [Defaults that suited only our hosts](3502-defaults-that-suited-only-our-hosts.md)
 - 3504 [The count names the caches that it leaves out](3504-the-count-names-the-caches-that-it-leaves-out.md)
+- 3210 [Voters vouch by their forebears, and not by a key](3210-voters-vouch-by-their-forebears.md)
