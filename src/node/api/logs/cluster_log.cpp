@@ -158,6 +158,12 @@ std::string merged(const std::string& lines) {
   return latest;
 }
 
+// Keeps a file's worth.
+void add_latest(std::string& kept, const std::string& lines) {
+  const std::string all = merged(kept + lines);
+  kept = all.substr(std::max<Bytes>(0, std::ssize(all) - kFileSize));
+}
+
 // Of a file that could not be examined at the start. Throws Failure while that lasts.
 Bytes size_of(Disk& disk, const std::string& file) {
   const std::vector<Disk::Entry> files = disk.list(kFolder).value();
@@ -196,6 +202,12 @@ ClusterLog::ClusterLog(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& 
     }
   });
   scope_.spawn([this] {
+    for (;; send_copies_again()) {
+      woken_.wait([&] { return !uncopied_.empty(); });
+      sleep_for(kRetryInterval);
+    }
+  });
+  scope_.spawn([this] {
     // A new disk has nothing that others could have lost before.
     bool is_new = sizes_.empty();
     after_each_loss(directory_, kLookForLosses,
@@ -216,6 +228,7 @@ void ClusterLog::wake() {
 
 void ClusterLog::settle() {
   flush();
+  send_copies_again();
   for (const auto& [ring, lines] : unwritten_) {
     if (!ring.ends_with(kDetails)) send_copy(ring, lines);
   }
@@ -257,8 +270,7 @@ void ClusterLog::keep_copy(const std::string& ring, const std::string& lines) {
 }
 
 void ClusterLog::hold_back(const std::string& ring, const std::string& lines) {
-  const std::string all = merged(unwritten_[ring] + lines);
-  unwritten_[ring] = all.substr(std::max<Bytes>(0, std::ssize(all) - kFileSize));
+  add_latest(unwritten_[ring], lines);
   woken_.notify();
 }
 
@@ -280,10 +292,12 @@ void ClusterLog::append(const std::string& ring, const std::string& lines) {
 void ClusterLog::send_copy(const std::string& ring, const std::string& lines) {
   const Member& self = directory_.self();
   std::vector<Member> keepers = directory_.workers();
-  std::erase_if(keepers, [&](const Member& worker) { return !worker.live || worker.site == self.site; });
+  const auto is_near = [&](const Member& worker) { return worker.site == self.site; };
+  if (std::erase_if(keepers, is_near) > 0 && keepers.empty()) return;  // the cluster has one site
+  std::erase_if(keepers, [](const Member& worker) { return !worker.live; });
   if (!std::ranges::all_of(keepers, &Member::draining))
     std::erase_if(keepers, [](const Member& worker) { return worker.draining; });
-  if (keepers.empty()) return;
+  if (keepers.empty()) return copy_later(ring, lines);
   pb::KeepAudit copy;
   copy.set_ring(ring);
   copy.set_lines(lines);
@@ -291,12 +305,23 @@ void ClusterLog::send_copy(const std::string& ring, const std::string& lines) {
   std::ranges::rotate(keepers, keepers.begin() + Index(checksum(self.name) % keepers.size()));
   keepers.resize(std::min(std::ssize(keepers), kMostRefusals));
   scope_.spawn([this, copy, keepers] {
-    for (const Member& keeper : keepers) {
-      if (rpc_.call<pb::AuditKept>(keeper.address, copy, kTimeoutWithWorker)) break;
-    }
+    const auto takes_it = [&](const Member& keeper) {
+      return rpc_.call<pb::AuditKept>(keeper.address, copy, kTimeoutWithWorker).ok();
+    };
+    if (std::ranges::none_of(keepers, takes_it)) copy_later(copy.ring(), copy.lines());
     --copies_under_way_;
     woken_.notify();
   });
+}
+
+// A restart forgets them, but begins with a handover.
+void ClusterLog::copy_later(const std::string& ring, const std::string& lines) {
+  add_latest(uncopied_[ring], lines);
+  woken_.notify();
+}
+
+void ClusterLog::send_copies_again() {
+  for (const auto& [ring, lines] : std::exchange(uncopied_, {})) send_copy(ring, lines);
 }
 
 std::string ClusterLog::read_own(const pb::ReadAudit& query) {

@@ -56,6 +56,8 @@ class ClusterLog {
   void hold_back(const std::string& ring, const std::string& lines);
   void append(const std::string& ring, const std::string& lines);
   void send_copy(const std::string& ring, const std::string& lines);
+  void copy_later(const std::string& ring, const std::string& lines);
+  void send_copies_again();
   std::string read_own(const pb::ReadAudit& query);
   bool hand_over(const std::set<std::string>& leaving);
   bool hand_over_ring(const std::string& ring, std::vector<Member> heirs);
@@ -70,6 +72,7 @@ class ClusterLog {
   std::vector<std::weak_ptr<std::function<Batch()>>> sources_;
   std::map<std::string, Bytes> sizes_;  // of the files
   Batch unwritten_;                     // what the disk has refused so far, up to a file's worth of each ring
+  Batch uncopied_;                      // likewise, what no other site has taken so far
   bool has_news_ = false;
   Index copies_under_way_ = 0;
   Signal woken_;

@@ -99,6 +99,28 @@ TEST_F(AuditHandover, IsCopiedAgainAfterAPowerCutThatCostsADisk) {
   });
 }
 
+TEST_F(AuditHandover, IsCopiedOnceASiteThatWasCutOffIsBack) {
+  OperatedCluster::run([&] {
+    send("PUT", "/v1/users/mallory", "a2");
+    cluster.world.links().set_filter([&](const Address& from, const Address& to, Packet&) {
+      const auto is_inside = [&](const Address& address) {
+        return std::ranges::any_of(cluster.world.nodes(), [&](const world::Node& node) {
+          return node.site() == "a" && node.address() == address;
+        });
+      };
+      return is_inside(from) == is_inside(to);
+    });
+    sleep_for(Seconds(60));
+    ASSERT_EQ(holders(), std::vector<std::string>{"a2"});
+    cluster.world.links().set_filter({});
+    sleep_for(Seconds(30));
+    EXPECT_EQ(holders().size(), 2);
+    replace_disk("a2");
+    sleep_for(Seconds(15));
+    EXPECT_EQ(entries(), 1);
+  });
+}
+
 TEST_F(AuditHandover, OnFullDisksHoldsUpADrainButNoRestart) {
   run([&] {
     const auto fill_others = [&](Bytes taken) {

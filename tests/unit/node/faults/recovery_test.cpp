@@ -490,7 +490,7 @@ TEST_P(LostVoters, ARefusedSendersCommitIsStillRefusedAfterTheRecovery) {
   });
 }
 
-TEST(AFounding, SucceedsWithFiveVotersOfEightAnd129WorkersOf256OnFullDisks) {
+void found_with_five_voters_and_129_workers_on_full_disks(bool voters_are_empty) {
   Cluster cluster(1, 64);
   cluster.settings.founding_workers = 129;
   cluster.run([&] {
@@ -502,10 +502,23 @@ TEST(AFounding, SucceedsWithFiveVotersOfEightAnd129WorkersOf256OnFullDisks) {
       node.drive().set_taken_by_others(node.drive().space().total);
       if (node.name().starts_with("voter") ? ++voters <= 5 : ++workers <= 129) node.restart();
     }
-    cluster.etcd.roll_back(cluster.etcd.snapshot());
+    if (voters_are_empty) {
+      cluster.etcd.rebuild(), sleep_for(kUntilAllIsQuiet);
+      cluster.at("a1", [](Worker& worker) { return worker.records().recover({.force = true}); }).value();
+    } else {
+      cluster.etcd.roll_back(cluster.etcd.snapshot());
+    }
     const auto status = [](Worker& worker) { return worker.jobs().status("job", Seconds(0)); };
     EXPECT_EQ(cluster.at("a1", status)->job.state(), pb::CANCELLED);
   });
+}
+
+TEST(AFounding, SucceedsWithFiveVotersOfEightAnd129WorkersOf256OnFullDisks) {
+  found_with_five_voters_and_129_workers_on_full_disks(false);
+}
+
+TEST(AFounding, IsForcedWithFiveEmptyVotersOfEightAnd129WorkersOf256OnFullDisks) {
+  found_with_five_voters_and_129_workers_on_full_disks(true);
 }
 
 // One disk of four is wiped while the other holder is down.
@@ -1100,6 +1113,25 @@ TEST_P(SwappedVoters, LoseNothingToAFounderThatWakesInALaterGeneration) {
     frozen.resume();
     expect_never([](const Result<JobView>& view) { return view.ok(); });
     EXPECT_EQ(listed(frozen.name())->state(), pb::DELETED);
+    EXPECT_EQ(cluster.etcd.entries(control::KeyRange::only(control::kGenerationKey)), generation);
+  });
+}
+
+TEST_P(SwappedVoters, ThatAreEmptyLoseNothingToAFounderThatWakesAfterItWasGivenUp) {
+  cluster.run([&] {
+    solve();
+    cluster.etcd.rebuild();
+    world::Node& frozen =
+        cluster.world.node(GetParam() == 3 ? await_writes(control::kEpochKey, 1)
+                                           : await_writes(control::kGenerationKey, GetParam()));
+    frozen.pause();
+    const std::string via = frozen.site() == "a" ? "b1" : "a1";
+    cluster.at(via, [&](Worker& worker) { return worker.records().recover({{frozen.name()}}); }).value();
+    cluster.at(via, [](Worker& worker) { return worker.jobs().erase("job"); }).value();
+    const auto generation = cluster.etcd.entries(control::KeyRange::only(control::kGenerationKey));
+    frozen.resume();
+    expect_never([](const Result<JobView>& view) { return view.ok(); });
+    EXPECT_EQ(listed(via)->state(), pb::DELETED);
     EXPECT_EQ(cluster.etcd.entries(control::KeyRange::only(control::kGenerationKey)), generation);
   });
 }
