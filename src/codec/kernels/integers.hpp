@@ -27,7 +27,7 @@ FARSOLVE_TARGET inline void exponents(const double* __restrict p, const Small* _
 
 FARSOLVE_TARGET inline void differences(const PredictedRow& row, const double* __restrict entries,
                                         Word* __restrict differences) {
-  const auto [p, exponents, count, spare_bits] = row;
+  const auto [p, exponents, count, spare_bits, ahead] = row;
   for (Index j = 0; j < count; ++j) {
     const Word place = std::int64_t(flip_negative(bits_of(entries[j]))) >> spare_bits;
     differences[j] = zigzag(place - place_of(p[j], exponents[j], spare_bits));
@@ -36,7 +36,7 @@ FARSOLVE_TARGET inline void differences(const PredictedRow& row, const double* _
 
 FARSOLVE_TARGET inline void restore(const PredictedRow& row, const Word* __restrict differences,
                                     double* __restrict entries) {
-  const auto [p, exponents, count, spare_bits] = row;
+  const auto [p, exponents, count, spare_bits, ahead] = row;
   for (Index j = 0; j < count; ++j) {
     const Word place = place_of(p[j], exponents[j], spare_bits) + unzigzag(differences[j]);
     entries[j] = std::bit_cast<double>(flip_negative(place << spare_bits) & ~Word(0) << spare_bits);

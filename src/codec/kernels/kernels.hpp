@@ -23,6 +23,7 @@ struct PredictedRow {
   const Small* exponents;  // biased; 0 where the prediction counts as +0
   Index count;
   int spare_bits;  // so many low bits are zero in every entry
+  Index ahead;     // from its entries to those of a later row, which may be fetched meanwhile
 };
 
 struct Kernels {

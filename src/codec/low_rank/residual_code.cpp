@@ -69,7 +69,7 @@ bool ResidualCode::write(ConstTile tile, const Factors& factors, double noise, b
   start(factors);
   const int usual_size = int(noise) + kExponentBias + kFractionBits - spare_bits_;
   for (Index i = 0; i < tile.shape.rows && !to.is_over_budget(); ++i) {
-    const PredictedRow predicted = predict(factors, i);
+    const PredictedRow predicted = predict(factors, tile, i);
     kernels_.differences(predicted, tile[i], row_.integers);
     kernels_.lengths(row_.integers, row_.padded, row_.lengths);
     const Small guess = Small((usual_size + factors.row_scales[i]) << kSizeShift);
@@ -92,7 +92,7 @@ void ResidualCode::read(IntegerReader& from, const Factors& factors, Tile tile) 
   least_exponent_ = int(from.get_bits(kExponentBits));
   start(factors);
   for (Index i = 0; i < tile.shape.rows; ++i) {
-    const PredictedRow predicted = predict(factors, i);
+    const PredictedRow predicted = predict(factors, tile, i);
     if (from.get_bits(1) == 0) {
       std::fill_n(row_.integers, row_.padded, 0);
     } else {
@@ -116,11 +116,11 @@ void ResidualCode::start(const Factors& factors) {
   exponents_.reserve(row_.padded);
 }
 
-PredictedRow ResidualCode::predict(const Factors& factors, Index i) {
+PredictedRow ResidualCode::predict(const Factors& factors, ConstTile tile, Index i) {
   const double* const numbers = prediction_.row(i);
   const Small least = Small(least_exponent_ + factors.row_scales[i]);
   kernels_.exponents(numbers, col_scales_.data(), least, row_.padded, exponents_.data());
-  return {numbers, exponents_.data(), row_.count, spare_bits_};
+  return {numbers, exponents_.data(), row_.count, spare_bits_, i + 2 < tile.shape.rows ? 2 * tile.stride : 0};
 }
 
 }  // namespace farsolve::codec

@@ -20,7 +20,7 @@ class ResidualCode {
 
  private:
   void start(const Factors& factors);
-  PredictedRow predict(const Factors& factors, Index i);
+  PredictedRow predict(const Factors& factors, ConstTile tile, Index i);
 
   const Kernels& kernels_;
   Prediction prediction_;
