@@ -8,14 +8,17 @@
 namespace farsolve::codec {
 namespace {
 
-constexpr Index kSmallestQuarter = 64;
+constexpr Index kSmallestQuarter = 32;
+// For each number: factors are not worth it above the first, and hardly ever get under the second.
 constexpr double kHopelessBits = 60;
+constexpr Index kUnbeatableBits = 3;
 
 // Near the diagonal, a tile's quarters may have far lower ranks than it has.
-bool may_gain_by_quarters(const Approximation& whole) {
+bool may_gain_by_quarters(const Approximation& whole, Effort effort) {
   const Shape shape = whole.factors.shape;
   return std::min(shape.rows, shape.cols) >= 2 * kSmallestQuarter &&
-         (whole.factor_bits > 12 || whole.factors.rank > 150 || whole.residual_bits > 42);
+         (whole.factor_bits > 16 || whole.factors.rank > 150 ||
+          whole.residual_bits > (effort == Effort::polished ? 20 : 42));
 }
 
 // Complex factors predict both parts to the same error, which is too coarse for a part that is much the
@@ -26,13 +29,13 @@ bool has_unequal_parts(ConstTile tile) {
     for (Index j = 0; j < tile.shape.cols; ++j)
       sums[0] += std::abs(tile[i][2 * j]), sums[1] += std::abs(tile[i][2 * j + 1]);
   }
-  return std::max(sums[0], sums[1]) > 4 * std::min(sums[0], sums[1]);
+  return std::max(sums[0], sums[1]) > 2 * std::min(sums[0], sums[1]);
 }
 
 }  // namespace
 
 Encoder::Encoder(const Kernels& kernels)
-    : kernels_(kernels), approximator_(kernels), residual_(kernels), integers_(kernels) {}
+    : kernels_(kernels), approximator_(kernels), polisher_(kernels), residual_(kernels), integers_(kernels) {}
 
 std::string_view Encoder::encode(ConstTile tile, Effort effort) {
   require(tile.shape.is_valid() && tile.stride >= tile.shape.row_numbers(), "a tile has a valid shape");
@@ -49,14 +52,23 @@ std::string_view Encoder::encode(ConstTile tile, Effort effort) {
 void Encoder::write_tile(ConstTile tile) {
   rival_.clear();
   if (repeats_itself(tile)) plain_.write(tile, true, rival_);
-  Approximation whole = approximator_.approximate(tile);
-  if (tile.shape.parts == 1 || !write_apart(tile, whole.cost)) write_node(tile, std::move(whole));
-  const bool is_plain = Node(factors_.front()) == Node::unpredicted;
-  if (rival_.empty() && !is_plain && bytes_since({}) > least_compact_bytes(tile))
-    plain_.write(tile, false, rival_);
-  if (rival_.empty() || std::ssize(rival_) >= bytes_since({})) return;
-  go_back({});
+  if (rival_.empty() || 8 * std::ssize(rival_) > kUnbeatableBits * tile.shape.numbers()) {
+    write_tree(tile);
+    const bool is_plain = Node(factors_.front()) == Node::unpredicted;
+    if (rival_.empty() && !is_plain && bytes_since({}) > least_compact_bytes(tile))
+      plain_.write(tile, false, rival_);
+    if (rival_.empty() || std::ssize(rival_) >= bytes_since({})) return;
+    go_back({});
+  }
   append(factors_, Node::unpredicted), rest_.swap(rival_);
+}
+
+// Only a polished tile is tried both whole and in its parts, since that doubles the time.
+void Encoder::write_tree(ConstTile tile) {
+  const bool is_complex = tile.shape.parts == 2, tries_both = is_complex && effort_ == Effort::polished;
+  if (is_complex && !tries_both && has_unequal_parts(tile) && write_apart(tile, kHopelessBits)) return;
+  Approximation whole = approximator_.approximate(tile);
+  if (!tries_both || !write_apart(tile, whole.cost)) write_node(tile, std::move(whole));
 }
 
 void Encoder::write_node(ConstTile tile, Approximation approximation) {
@@ -65,7 +77,6 @@ void Encoder::write_node(ConstTile tile, Approximation approximation) {
 }
 
 bool Encoder::write_apart(ConstTile tile, double cost_together) {
-  if (effort_ != Effort::polished && !has_unequal_parts(tile)) return false;
   const Shape shape{tile.shape.rows, tile.shape.cols, 1};
   double* const numbers = parts_.reserve(tile.shape.numbers());
   const Tile real{numbers, shape, shape.cols}, imaginary{numbers + shape.numbers(), shape, shape.cols};
@@ -81,7 +92,7 @@ bool Encoder::write_apart(ConstTile tile, double cost_together) {
 }
 
 bool Encoder::write_quarters(ConstTile tile, const Approximation& whole) {
-  if (!may_gain_by_quarters(whole)) return false;
+  if (!may_gain_by_quarters(whole, effort_)) return false;
   std::vector<std::pair<ConstTile, Approximation>> quarters;
   double cost = 0;
   for (const Piece& piece : Piece{.shape = tile.shape}.quarters()) {
@@ -96,6 +107,7 @@ bool Encoder::write_quarters(ConstTile tile, const Approximation& whole) {
 
 bool Encoder::write_predicted(ConstTile tile, Approximation& approximation) {
   if (approximation.factors.rank == 0 || approximation.cost >= kHopelessBits) return false;
+  if (effort_ == Effort::polished) polisher_.polish(tile, approximation);
   const Mark start = mark();
   const Bytes budget = tile.shape.raw_bytes();
   append(factors_, Node::predicted);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "codec/layout.hpp"
-#include "codec/low_rank/cross_approximation.hpp"
+#include "codec/low_rank/polish.hpp"
 #include "codec/low_rank/residual_code.hpp"
 #include "codec/plain_forms.hpp"
 
@@ -39,6 +39,7 @@ class Encoder {
   void go_back(Mark start) { factors_.resize(start.factors), rest_.resize(start.rest); }
 
   void write_tile(ConstTile tile);
+  void write_tree(ConstTile tile);
   void write_node(ConstTile tile, Approximation approximation);
   bool write_apart(ConstTile tile, double cost_together);
   bool write_quarters(ConstTile tile, const Approximation& whole);
@@ -47,6 +48,7 @@ class Encoder {
 
   const Kernels& kernels_;
   CrossApproximator approximator_;
+  Polisher polisher_;
   ResidualCode residual_;
   IntegerWriter integers_;
   PlainWriter plain_;

@@ -29,12 +29,8 @@ struct BitWriter {
       put_short(low_bits(value, 32), 32), value >>= 32, width -= 32;
     put_short(value, width);
   }
-  // So many zeros, and a one.
-  [[gnu::always_inline]] void put_unary(Word count) {
-    if (count >= kShortField) [[unlikely]]
-      put_short(0, 32), count -= 32;
-    put_short(Word(1) << count, count + 1);
-  }
+  // So many zeros, fewer than kShortField, and a one.
+  [[gnu::always_inline]] void put_unary(Word count) { put_short(Word(1) << count, count + 1); }
   char* end() const { return next + (fill > 0); }
 };
 

@@ -132,9 +132,14 @@ FARSOLVE_TARGET void symbols(const Word* integers, const Small* lengths, const S
 #pragma GCC unroll 4
     for (Index q = 0; q < 4; ++q)
       quotients[q] = down(load_words(integers + j + 8 * q), widened(orders + j + 8 * q));
-    const Smalls escape = load_smalls(lengths + j) - load_smalls(orders + j) + 1;
-    store_smalls(symbols + j, escape >= kPlainQuotients ? escape : narrowed<0>(quotients));
+    store_smalls(symbols + j,
+                 loops::symbol_of(load_smalls(lengths + j), load_smalls(orders + j), narrowed<0>(quotients)));
   }
+}
+
+FARSOLVE_TARGET void widths(const Small* symbols, const Small* orders, Index padded, Small* widths) {
+  for (Index j = 0; j < padded; j += kRun)
+    store_smalls(widths + j, loops::width_of(load_smalls(symbols + j), load_smalls(orders + j)));
 }
 
 // A short symbol's code fits in a byte, and one instruction closes the gaps between eight of those.
@@ -202,8 +207,7 @@ FARSOLVE_TARGET void get_plain(BitReader& from, const Small* symbols, const Smal
   for (Index first = 0; first < padded; first += kStretch) {
     const Index count = std::min(kStretch, padded - first);
     for (Index j = 0; j < count; j += kRun) {
-      const Smalls symbol = load_smalls(symbols + first + j);
-      store_smalls(tops + j, symbol < kPlainQuotients ? symbol : 1);
+      store_smalls(tops + j, loops::top_of(load_smalls(symbols + first + j)));
       store_smalls(ends + j, running_sums(load_smalls(widths + first + j)));
     }
     for (Index j = 0; j < count; j += 8) {

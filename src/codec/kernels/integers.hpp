@@ -48,20 +48,38 @@ FARSOLVE_TARGET inline void lengths(const Word* __restrict integers, Index padde
   for (Index j = 0; j < padded; ++j) lengths[j] = Small(std::bit_width(integers[j]));
 }
 
+// For one number or a vector of them: an integer's symbol, and what a symbol says of the integer.
+template <class Smalls>
+FARSOLVE_TARGET [[gnu::always_inline]] inline Smalls symbol_of(Smalls length, Smalls order, Smalls quotient) {
+  const Smalls escape = length - order + 1,
+               whole = length == 64 ? Smalls{} + kWholeSymbol + 1 : Smalls{} + kWholeSymbol;
+  const Smalls far = Smalls(escape + length) > 70 ? whole : Smalls(escape + 2);  // whichever is shorter
+  return escape < kPlainQuotients ? quotient : escape < kWholeSymbol ? escape : far;
+}
+
+template <class Smalls>
+FARSOLVE_TARGET [[gnu::always_inline]] inline Smalls width_of(Smalls symbol, Smalls order) {
+  const Smalls far = symbol < kWholeSymbol + 2 ? Smalls{} + 63 : Smalls(symbol - 4);
+  const Smalls width = order + (symbol < kPlainQuotients ? Smalls{}
+                                : symbol < kWholeSymbol  ? Smalls(symbol - 2)
+                                                         : far);
+  return width < 63 ? width : Smalls{} + 63;
+}
+
+template <class Smalls>
+FARSOLVE_TARGET [[gnu::always_inline]] inline Smalls top_of(Smalls symbol) {
+  return symbol < kPlainQuotients ? symbol : symbol == kWholeSymbol ? Smalls{} : Smalls{} + 1;
+}
+
 FARSOLVE_TARGET inline void symbols(const Word* __restrict integers, const Small* __restrict lengths,
                                     const Small* __restrict orders, Index padded, Small* __restrict symbols) {
-  for (Index j = 0; j < padded; ++j) {
-    const Small escape = Small(lengths[j] - orders[j] + 1), quotient = Small(integers[j] >> Word(orders[j]));
-    symbols[j] = escape >= kPlainQuotients ? escape : quotient;
-  }
+  for (Index j = 0; j < padded; ++j)
+    symbols[j] = symbol_of(lengths[j], orders[j], Small(integers[j] >> Word(orders[j])));
 }
 
 FARSOLVE_TARGET inline void widths(const Small* __restrict symbols, const Small* __restrict orders,
                                    Index padded, Small* __restrict widths) {
-  for (Index j = 0; j < padded; ++j) {
-    const Small further = symbols[j] >= kPlainQuotients ? Small(symbols[j] - 2) : Small(0);
-    widths[j] = std::min(Small(orders[j] + further), Small(63));
-  }
+  for (Index j = 0; j < padded; ++j) widths[j] = width_of(symbols[j], orders[j]);
 }
 
 FARSOLVE_TARGET inline void put_unary(const Small* symbols, Index count, BitWriter& to) {
@@ -101,8 +119,7 @@ FARSOLVE_TARGET inline void get_plain(BitReader& from, const Small* __restrict s
   BitReader in = from;
   for (Index j = 0; j < padded; ++j) integers[j] = in.get(widths[j]);
   from = in;
-  for (Index j = 0; j < padded; ++j)
-    integers[j] |= Word(symbols[j] < kPlainQuotients ? symbols[j] : Small(1)) << Word(widths[j]);
+  for (Index j = 0; j < padded; ++j) integers[j] |= Word(top_of(symbols[j])) << Word(widths[j]);
 }
 
 // For each byte, the places of its ones, a byte each.

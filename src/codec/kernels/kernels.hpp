@@ -14,8 +14,9 @@ inline constexpr Index kPanelRows = 6;
 // The size of a row's integers is counted in 64ths of a bit, modulo 2¹⁶.
 inline constexpr int kSizeShift = 6;
 inline constexpr Small kHighestOrder = 62;
-// Quotients below this are their own symbols. See low_rank/integer_code.hpp.
+// See low_rank/integer_code.hpp.
 inline constexpr Small kPlainQuotients = 4;
+inline constexpr Small kWholeSymbol = 8;  // and the next
 
 // What a row's residual is measured from.
 struct PredictedRow {

@@ -10,9 +10,9 @@
 namespace farsolve::codec {
 namespace {
 
-constexpr double kPriceOfTerm = 0.01;  // the bits for each number that one more real term must gain
-constexpr double kBitsOverError = 2;   // of a residual's code, beyond the log₂ of its error
-constexpr double kBitsOverSize = 2;    // of a factor's code, beyond the log₂ of its pivot over the noise
+constexpr double kPriceOfTerm = 0.01;     // the bits for each number that one more real term must gain
+constexpr double kBitsOverError = 2;      // of a residual's code, beyond the log₂ of its error
+constexpr double kWorthAnotherRow = 1.2;  // times the pivot
 constexpr Index kFewestWitnesses = 16;
 
 FARSOLVE_VECTORIZED void scaled_copy(const double* __restrict from, const double* __restrict scales,
@@ -67,10 +67,10 @@ struct Side {
 // Gaussian elimination that computes only the rows and columns of its pivots.
 class Crosses {
  public:
-  Crosses(const Kernels& kernels, ConstTile tile, Sample& sample, Scratch<double>& left,
+  Crosses(const Kernels& kernels, ConstTile tile, const Scales& scales, Sample& sample, Scratch<double>& left,
           Scratch<double>& right)
-      : u(sample.row_scales(), tile.shape.parts, highest_rank(tile.shape), left),
-        v(sample.col_scales(), tile.shape.parts, highest_rank(tile.shape), right),
+      : u(scales.rows, tile.shape.parts, highest_rank(tile.shape), left),
+        v(scales.cols, tile.shape.parts, highest_rank(tile.shape), right),
         kernels_(kernels),
         tile_(tile),
         sample_(sample),
@@ -85,7 +85,8 @@ class Crosses {
       j = compute_row(i = worst.row);
     compute_column(j);
     // Half a rook's move.
-    if (const Index better = u.largest(l); u.size(l, better) > 1.5 * u.size(l, i)) compute_row(i = better);
+    if (const Index better = u.largest(l); u.size(l, better) > kWorthAnotherRow * u.size(l, i))
+      compute_row(i = better);
     const double size = std::abs(v.entry(l, j));
     if (!(size > 1e-30 && size < 1e30)) return false;
     divide(u[l], u.count, u.parts, v.entry(l, j));
@@ -103,7 +104,7 @@ class Crosses {
   // For each number of the tile, if the factors are rounded to that noise.
   double factor_bits(double noise) const {
     double bits = 0;
-    for (const double log_pivot : log_pivots_) bits += std::max(0.0, log_pivot - noise + kBitsOverSize);
+    for (const double log_pivot : log_pivots_) bits += std::max(0.0, log_pivot - noise);
     return bits * double(u.count + v.count) / double(tile_.shape.numbers());
   }
 
@@ -146,23 +147,24 @@ class Crosses {
   std::vector<double> weights_, log_pivots_;
 };
 
-// The error falls by fits and starts, and at first may not fall at all.
+// At first the error may not fall at all. With zeros it falls in one block of the tile after another.
 Index rank_to_give_up(const Approximation& best) {
   const Index rank = best.factors.rank;
-  return std::min(rank + rank / 8 + (best.residual_bits > 24 ? 32 : 6), highest_rank(best.factors.shape));
+  const Index patience = best.residual_bits > 24 ? 32 : best.residual_bits > 7 || best.has_zeros ? 16 : 4;
+  return std::min(rank + rank / 8 + patience, highest_rank(best.factors.shape));
 }
 
 }  // namespace
 
 Approximation CrossApproximator::approximate(ConstTile tile) {
-  Sample sample(tile);
+  Approximation best{.factors = {tile.shape, 0, scales_of(tile)}};
+  Sample sample(tile, best.factors.scales);
   const double share = sample.share_not_zero();
-  Approximation best{.factors = {tile.shape, 0, sample.row_scales(), sample.col_scales()},
-                     .has_zeros = share < 1};
+  best.has_zeros = share < 1;
   best.cost = best.residual_bits = 64 * share;
   if (share == 0) return best;
 
-  Crosses crosses(kernels_, tile, sample, left_, right_);
+  Crosses crosses(kernels_, tile, best.factors.scales, sample, left_, right_);
   while (crosses.rank() < rank_to_give_up(best) && crosses.add_term()) {
     const Sample::Error error = sample.error();
     if (error.witnesses < kFewestWitnesses && best.factors.rank > 0) break;

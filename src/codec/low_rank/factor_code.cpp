@@ -99,7 +99,7 @@ class VectorCode {
   void write(double* x, int step, IntegerWriter& to) {
     round_to_steps(x, row_.count, step, row_.integers);
     kernels_.lengths(row_.integers, row_.padded, row_.lengths);
-    const int quarters = std::clamp((level_of(row_.lengths, offsets_.data(), row_.count) + 8) >> kLevelShift,
+    const int quarters = std::clamp((level_of(row_.lengths, offsets_.data(), row_.count) + 16) >> kLevelShift,
                                     0, (1 << kLevelBits) - 1);
     to.put_bits(step + kExponentOffset, kExponentBits), to.put_bits(quarters, kLevelBits);
     const Small level = Small(quarters << kLevelShift);
@@ -136,9 +136,9 @@ int step_for(double log_error, Size own, Size partner) {
 
 bool write_factors(Factors& factors, double noise, const Kernels& kernels, IntegerWriter& to) {
   to.put_bits(factors.rank, kRankBits);
-  write_scales(factors.row_scales, to), write_scales(factors.col_scales, to);
+  write_scales(factors.scales.rows, to), write_scales(factors.scales.cols, to);
   // The errors of all the vectors add up in squares.
-  const double log_error = noise + 1.5 - 0.5 * std::log2(2.0 * double(factors.rank * factors.shape.parts));
+  const double log_error = noise + 1.2 - 0.5 * std::log2(2.0 * double(factors.rank * factors.shape.parts));
   VectorCode left(kernels, factors.u_numbers()), right(kernels, factors.v_numbers());
   for (Index l = 0; l < factors.rank; ++l) {
     const Size u = size_of(factors.u(l), factors.u_numbers()), v = size_of(factors.v(l), factors.v_numbers());
@@ -153,8 +153,8 @@ bool write_factors(Factors& factors, double noise, const Kernels& kernels, Integ
 void read_factors(IntegerReader& from, const Kernels& kernels, Factors& factors) {
   factors.rank = Index(from.get_bits(kRankBits));
   expect(factors.rank >= 1 && factors.rank <= highest_rank(factors.shape), "its rank suits its shape");
-  read_scales(from, factors.shape.rows, factors.row_scales);
-  read_scales(from, factors.shape.cols, factors.col_scales);
+  read_scales(from, factors.shape.rows, factors.scales.rows);
+  read_scales(from, factors.shape.cols, factors.scales.cols);
   factors.left.resize(factors.rank * factors.u_numbers());
   factors.right.resize(factors.rank * factors.v_numbers());
   VectorCode left(kernels, factors.u_numbers()), right(kernels, factors.v_numbers());

@@ -3,24 +3,22 @@
 #include <algorithm>
 #include <vector>
 
-#include "codec/base/numbers.hpp"
-#include "codec/base/tile.hpp"
+#include "codec/low_rank/scales.hpp"
 
 namespace farsolve::codec {
 
-// With these bounds no product overflows or is subnormal.
-inline constexpr Small kLargestScale = 250;
+// With these bounds and that of the scales, no product overflows or is subnormal.
 inline constexpr int kFinestStep = -250, kCoarsestStep = 150;
 
 // The prediction of a tile, real or complex as the tile is, with no conjugate:
 //
-//   T[i][j] ≈ 2^(row_scales[i] + col_scales[j]) · Σ u(l)[i] · v(l)[j]      for l < rank
+//   T[i][j] ≈ 2^(scales.rows[i] + scales.cols[j]) · Σ u(l)[i] · v(l)[j]      for l < rank
 //
 // The terms come roughly in falling order, so the first few are a rough copy of the tile.
 struct Factors {
   Shape shape;
   Index rank = 0;
-  std::vector<Small> row_scales, col_scales;
+  Scales scales;
   std::vector<double> left, right;  // the vectors u and v, one after another
 
   Index u_numbers() const { return shape.rows * shape.parts; }

@@ -4,10 +4,14 @@
 #include "codec/base/scratch.hpp"
 #include "codec/kernels/kernels.hpp"
 
-// Rows of unsigned integers, each with an order k that says how many bits to expect. With q = z >> k:
+// Rows of unsigned integers, each with an order k that says how many bits to expect. An integer is a symbol
+// and some plain bits. The symbol gives their number, and what stands above them:
 //
-//   q < 4:  the symbol is q,              and z's low k bits are plain      (Rice's code)
-//   q ≥ 4:  the symbol is length(q) + 1,  and all but z's top bit are plain (so that an outlier costs little)
+//   symbol s     plain bits   above them
+//   0 to 3       k            s              Rice's code, for the usual sizes
+//   4 to 7       k + s − 2    1              so that an outlier costs little
+//   8 and 9      63           s − 8          so that nothing costs much more than a whole number
+//   10 and up    k + s − 4    1
 //
 // The symbols are one stream, in unary, and the plain bits another. So a whole row's widths are known before
 // any of its plain bits are read, and vectors can do the work.

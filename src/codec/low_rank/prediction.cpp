@@ -27,7 +27,7 @@ void Prediction::start(const Factors& factors) {
   factors_ = &factors, depth_ = factors.rank * parts, padded_ = round_up(count, kRun);
   u_.reserve(depth_ * kPanelRows), v_.reserve(depth_ * padded_), panel_.reserve(kPanelRows * padded_);
   double* const scales = scales_.reserve(count);
-  for (Index j = 0; j < count; ++j) scales[j] = two_to(factors.col_scales[parts == 1 ? j : j / 2]);
+  for (Index j = 0; j < count; ++j) scales[j] = two_to(factors.scales.cols[parts == 1 ? j : j / 2]);
   for (Index l = 0; l < factors.rank; ++l)
     pack(factors.v(l), scales, count, parts, depth_, v_.data() + l * parts * kRun);
 }
@@ -37,7 +37,7 @@ const double* Prediction::row(Index i) {
     const Factors& factors = *factors_;
     const Index parts = factors.shape.parts, rows = std::min(kPanelRows, factors.shape.rows - i);
     for (Index r = 0; r < rows; ++r) {
-      const double scale = two_to(factors.row_scales[i + r]);
+      const double scale = two_to(factors.scales.rows[i + r]);
       for (Index part = 0; part < parts; ++part) {
         for (Index l = 0; l < factors.rank; ++l)
           u_.data()[(l * parts + part) * kPanelRows + r] = factors.u(l)[(i + r) * parts + part] * scale;

@@ -72,11 +72,11 @@ bool ResidualCode::write(ConstTile tile, const Factors& factors, double noise, b
     const PredictedRow predicted = predict(factors, tile, i);
     kernels_.differences(predicted, tile[i], row_.integers);
     kernels_.lengths(row_.integers, row_.padded, row_.lengths);
-    const Small guess = Small((usual_size + factors.row_scales[i]) << kSizeShift);
+    const Small guess = Small((usual_size + factors.scales.rows[i]) << kSizeShift);
     const auto best = level_of(predicted.exponents, offsets_.data(), row_.lengths, guess, row_.padded);
     to.put_bits(best.has_value(), 1);
     if (!best) continue;
-    const Word quarters = std::uint16_t(*best + 8) >> kLevelShift;
+    const Word quarters = std::uint16_t(*best + 14) >> kLevelShift;
     to.put_bits(quarters, kLevelBits);
     const Small level = Small(quarters << kLevelShift);
     expected_orders(predicted.exponents, offsets_.data(), level, row_.padded, row_.orders);
@@ -110,7 +110,7 @@ void ResidualCode::start(const Factors& factors) {
   row_.reset(factors.v_numbers());
   Small *const scales = col_scales_.zeros(row_.padded), *const offsets = offsets_.zeros(row_.padded);
   for (Index j = 0; j < row_.count; ++j) {
-    scales[j] = factors.col_scales[factors.shape.parts == 1 ? j : j / 2];
+    scales[j] = factors.scales.cols[factors.shape.parts == 1 ? j : j / 2];
     offsets[j] = Small(scales[j] << kSizeShift);
   }
   exponents_.reserve(row_.padded);
@@ -118,7 +118,7 @@ void ResidualCode::start(const Factors& factors) {
 
 PredictedRow ResidualCode::predict(const Factors& factors, ConstTile tile, Index i) {
   const double* const numbers = prediction_.row(i);
-  const Small least = Small(least_exponent_ + factors.row_scales[i]);
+  const Small least = Small(least_exponent_ + factors.scales.rows[i]);
   kernels_.exponents(numbers, col_scales_.data(), least, row_.padded, exponents_.data());
   return {numbers, exponents_.data(), row_.count, spare_bits_, i + 2 < tile.shape.rows ? 2 * tile.stride : 0};
 }

@@ -3,34 +3,19 @@
 #include <algorithm>
 #include <cmath>
 
-#include "codec/low_rank/factors.hpp"
 #include "core/vectorize.hpp"
 
 namespace farsolve::codec {
 namespace {
 
 constexpr Index kSide = Sample::kSide;
+constexpr Index kBitsOfMiss = 10;  // for its sign and exponent
 
 // One from each of kSide equal ranges, off any period that the unknowns may have.
 std::array<Index, kSide> spread_over(Index count, Index prime) {
   std::array<Index, kSide> places;
   for (Index s = 0; s < kSide; ++s) places[s] = (s * count + s * prime % count) / kSide;
   return places;
-}
-
-// From sums of kSide moduli. A line whose sample is all zeros gets the largest scale.
-std::vector<Small> scales_of(const std::vector<double>& sums) {
-  const double largest = std::ranges::max(sums);
-  std::vector<Small> scales(sums.size());
-  for (std::size_t i = 0; i < sums.size() && largest != 0; ++i) {
-    const std::int64_t exponent = biased_exponent(sums[i] > 0 ? sums[i] : largest) - kExponentBias - 5;
-    scales[i] = Small(std::clamp<std::int64_t>(exponent, -kLargestScale, kLargestScale));
-  }
-  return scales;
-}
-
-FARSOLVE_VECTORIZED void add_moduli(const double* __restrict x, Index count, double* __restrict sums) {
-  for (Index j = 0; j < count; ++j) sums[j] += std::abs(x[j]);
 }
 
 FARSOLVE_VECTORIZED void subtract_outer(const double* __restrict u, const double* __restrict v, Index width,
@@ -43,16 +28,19 @@ FARSOLVE_VECTORIZED void subtract_outer(const double* __restrict u, const double
 // Of rough logarithms, in 256ths.
 struct Sums {
   std::int64_t witnesses = 0, errors = 0, last_places = 0;
+  std::int64_t misses = 0;  // a count: errors as large as their numbers
 };
 
 FARSOLVE_VECTORIZED Sums sum_logarithms(const double* rest, const double* last_places, Index count) {
-  std::int64_t witnesses = 0, errors = 0, places = 0;
+  std::int64_t witnesses = 0, errors = 0, places = 0, misses = 0;
   for (Index s = 0; s < count; ++s) {
     const Word counts = -Word(bits_of(last_places[s]) != 0);
-    errors += std::int64_t(bits_of(std::abs(rest[s]) + last_places[s]) << 1 >> 45 & counts);
-    places += std::int64_t(bits_of(last_places[s]) << 1 >> 45), witnesses -= std::int64_t(counts);
+    const auto error = std::int64_t(bits_of(std::abs(rest[s]) + last_places[s]) << 1 >> 45 & counts);
+    const auto place = std::int64_t(bits_of(last_places[s]) << 1 >> 45);
+    errors += error, places += place, witnesses -= std::int64_t(counts),
+        misses += error - place > 256 * kFractionBits;
   }
-  return {witnesses, errors, places};
+  return {witnesses, errors, places, misses};
 }
 
 }  // namespace
@@ -64,18 +52,17 @@ FARSOLVE_VECTORIZED Index place_of_largest(const double* x, Index count) {
   return best & 0xffff;
 }
 
-Sample::Sample(ConstTile tile)
+Sample::Sample(ConstTile tile, const Scales& scales)
     : parts_(tile.shape.parts),
       width_(kSide * parts_),
       rows_(spread_over(tile.shape.rows, 7919)),
       cols_(spread_over(tile.shape.cols, 6151)) {
-  find_scales(tile);
   Word used = Word(1) << 40;
   double* next = rest_.data();
   for (const Index i : rows_) {
     for (const Index j : cols_) {
       for (Index part = 0; part < parts_; ++part, ++next) {
-        *next = tile[i][j * parts_ + part] * two_to(-row_scales_[i] - col_scales_[j]);
+        *next = tile[i][j * parts_ + part] * two_to(-scales.rows[i] - scales.cols[j]);
         used |= bits_of(*next);
       }
     }
@@ -84,25 +71,6 @@ Sample::Sample(ConstTile tile)
   const double precision = two_to(std::countr_zero(used) - 53);
   for (Index s = 0; s < count; ++s) last_places_[s] = std::abs(rest_[s]) * precision;
   share_not_zero_ = 1 - double(std::count(rest_.data(), next, 0.0)) / double(count);
-}
-
-void Sample::find_scales(ConstTile tile) {
-  std::vector<double> sums(tile.shape.row_numbers());
-  for (const Index i : rows_) add_moduli(tile[i], std::ssize(sums), sums.data());
-  for (Index j = 0; parts_ == 2 && j < tile.shape.cols; ++j) sums[j] = (sums[2 * j] + sums[2 * j + 1]) / 2;
-  sums.resize(tile.shape.cols);
-  col_scales_ = scales_of(sums);
-
-  constexpr Index kEvery = 4;  // a column costs a cache miss in each row
-  sums.assign(tile.shape.rows, 0);
-  for (Index i = 0; i < tile.shape.rows; ++i) {
-    for (Index s = 0; s < kSide; s += kEvery) {
-      const double* const entry = tile[i] + cols_[s] * parts_;
-      sums[i] +=
-          (std::abs(entry[0]) + std::abs(entry[parts_ - 1])) * (kEvery / 2) * two_to(-col_scales_[cols_[s]]);
-    }
-  }
-  row_scales_ = scales_of(sums);
 }
 
 Sample::Largest Sample::largest() const {
@@ -133,7 +101,7 @@ Sample::Error Sample::error() const {
   const Sums sums = sum_logarithms(rest_.data(), last_places_.data(), kSide * width_);
   const double per_bit = 256.0 * double(std::max<Index>(sums.witnesses, 1));
   return {sums.witnesses, double(sums.errors) / per_bit - kExponentBias,
-          double(sums.errors - sums.last_places) / per_bit};
+          double(sums.errors - sums.last_places + 256 * kBitsOfMiss * sums.misses) / per_bit};
 }
 
 }  // namespace farsolve::codec

@@ -1,24 +1,18 @@
 #pragma once
 
 #include <array>
-#include <vector>
 
-#include "codec/base/numbers.hpp"
-#include "codec/base/tile.hpp"
+#include "codec/low_rank/scales.hpp"
 
 namespace farsolve::codec {
 
-// The entries of a tile in a few rows and columns, minus the terms found so far. They tell how large the
-// error is, and where.
+// The entries of a tile in a few rows and columns, divided by their scales, minus the terms found so far.
+// They tell how large the error is, and where.
 class Sample {
  public:
   static constexpr Index kSide = 32;
 
-  explicit Sample(ConstTile tile);
-
-  // Powers of two that bring the entries near 1. All else is of the entries divided by them.
-  const std::vector<Small>& row_scales() const { return row_scales_; }
-  const std::vector<Small>& col_scales() const { return col_scales_; }
+  Sample(ConstTile tile, const Scales& scales);
 
   double share_not_zero() const { return share_not_zero_; }
   Index middle_row() const { return rows_[kSide / 2]; }
@@ -40,11 +34,8 @@ class Sample {
   Error error() const;
 
  private:
-  void find_scales(ConstTile tile);
-
   const Index parts_, width_;  // numbers in an entry, and in a row of the sample
   std::array<Index, kSide> rows_, cols_;
-  std::vector<Small> row_scales_, col_scales_;
   alignas(64) std::array<double, 2 * kSide * kSide> rest_;
   alignas(64) std::array<double, 2 * kSide * kSide> last_places_;  // 0 for a number that does not count
   double share_not_zero_ = 0;

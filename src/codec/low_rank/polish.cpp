@@ -1,0 +1,172 @@
+#include "codec/low_rank/polish.hpp"
+
+#include <cmath>
+
+#include "codec/low_rank/sample.hpp"
+#include "core/vectorize.hpp"
+
+namespace farsolve::codec {
+namespace {
+
+// An error of more than 2^this times the noise would drag the fit away from all the other entries.
+constexpr int kOutlierExponent = 12;
+constexpr double kRidge = 1e-10;
+
+Tile padded_tile(Shape shape, Scratch<double>& room) {
+  const Index stride = round_up(shape.row_numbers(), kRun) + 8;
+  return {room.reserve(shape.rows * stride), shape, stride};
+}
+
+FARSOLVE_VECTORIZED void scaled_errors(const double* __restrict entries, const double* __restrict predicted,
+                                       const double* __restrict scales, double scale, Index count,
+                                       double* __restrict errors) {
+  const int limit = kExponentBias + kOutlierExponent;
+  for (Index j = 0; j < count; ++j) {
+    const double error = (entries[j] - predicted[j]) * scales[j] * scale;
+    errors[j] = std::bit_cast<double>(bits_of(error) & -Word(biased_exponent(error) < limit));
+  }
+}
+
+FARSOLVE_VECTORIZED void add_multiple(const double* __restrict x, double factor, Index count,
+                                      double* __restrict to) {
+  for (Index j = 0; j < count; ++j) to[j] += factor * x[j];
+}
+
+FARSOLVE_VECTORIZED void scale(double* x, double factor, Index count) {
+  for (Index j = 0; j < count; ++j) x[j] *= factor;
+}
+
+template <Index kParts>
+void transpose(ConstTile from, Tile to) {
+  constexpr Index kBand = 8;  // rows at once, so that each cache line is used whole
+  for (Index first = 0; first < from.shape.rows; first += kBand) {
+    const Index end = std::min(first + kBand, from.shape.rows);
+    for (Index j = 0; j < from.shape.cols; ++j) {
+      for (Index i = first; i < end; ++i)
+        std::memcpy(to[j] + i * kParts, from[i] + j * kParts, kParts * sizeof(double));
+    }
+  }
+}
+
+// The mean log₂ of some errors that are not zero.
+double noise_of(ConstTile errors) {
+  double sum = 0, count = 1e-9;
+  for (Index i = 0; i < errors.shape.rows; i += 7) {
+    for (Index j = i % 5; j < errors.shape.row_numbers(); j += 5) {
+      if (errors[i][j] != 0) sum += rough_log2(std::abs(errors[i][j]) + 0x1p-4), ++count;
+    }
+  }
+  return sum / count;
+}
+
+// G = Cᵀ·C, by rows, in place. The upper triangle becomes C and the lower one Cᵀ. False unless G is definite.
+bool cholesky(Tile gram) {
+  const Index n = gram.shape.rows;
+  for (Index k = 0; k < n; ++k) {
+    gram[k][k] *= 1 + kRidge;
+    for (Index l = 0; l < k; ++l)
+      add_multiple(gram[l] + k, -gram[l][k], n - k, gram[k] + k), gram[k][l] = gram[l][k];
+    if (!(gram[k][k] > 1e-200 && gram[k][k] < 1e200)) return false;
+    scale(gram[k] + k, 1 / std::sqrt(gram[k][k]), n - k);
+  }
+  return true;
+}
+
+// X ← (Cᵀ·C)⁻¹·X
+void substitute(const Kernels& kernels, ConstTile c, Tile x) {
+  const Index n = x.shape.rows, padded = round_up(x.shape.cols, kRun);
+  for (Index k = 0; k < n; ++k)
+    kernels.subtract(k, 1, c[k], x[0], x.stride, padded, x[k]), scale(x[k], 1 / c[k][k], padded);
+  for (Index k = n - 1; k >= 0; --k)
+    kernels.subtract(n - 1 - k, 1, c[k] + k + 1, x[k + 1], x.stride, padded, x[k]),
+        scale(x[k], 1 / c[k][k], padded);
+}
+
+}  // namespace
+
+void Polisher::multiply(Operand a, Operand b, const auto& take) {
+  const Index depth = a.cols, padded = round_up(b.cols, kRun);
+  double *const u = packed_a_.reserve(depth * kPanelRows), *const v = packed_b_.reserve(depth * padded);
+  double* const panel = panel_.reserve(kPanelRows * padded);
+  for (Index first = 0; first < padded; first += kRun) {
+    const Index count = std::min(kRun, b.cols - first);
+    for (Index t = 0; t < depth; ++t) {
+      double* const run = v + first * depth + t * kRun;
+      const double* const from = b.data + t * b.row_stride + first * b.col_stride;
+      for (Index j = 0; j < count; ++j) run[j] = from[j * b.col_stride];
+      std::fill(run + count, run + kRun, 0);
+    }
+  }
+  for (Index first = 0; first < a.rows; first += kPanelRows) {
+    const Index rows = std::min(kPanelRows, a.rows - first);
+    for (Index r = 0; r < rows; ++r) {
+      for (Index t = 0; t < depth; ++t)
+        u[t * kPanelRows + r] = a.data[(first + r) * a.row_stride + t * a.col_stride];
+    }
+    kernels_.multiply(depth, u, v, padded, panel);
+    for (Index r = 0; r < rows; ++r) take(first + r, panel + r * padded);
+  }
+}
+
+void Polisher::polish(ConstTile tile, Approximation& approximation) {
+  Factors& factors = approximation.factors;
+  const double unit = two_to(std::int64_t(approximation.noise));
+  const Tile residual = residual_of(tile, approximation);
+  const double noise_before = noise_of(residual);
+  refit(residual, factors.right, unit, factors.left);
+  const Tile transposed = padded_tile({tile.shape.cols, tile.shape.rows, tile.shape.parts}, transposed_);
+  (tile.shape.parts == 1 ? transpose<1> : transpose<2>)(residual, transposed);
+  refit(transposed, factors.left, unit, factors.right);
+  // Finer steps cost bits in the factors, so they follow only half the way.
+  approximation.noise += std::clamp(noise_of(transposed) - noise_before, -4.0, 0.0) / 2;
+}
+
+// Without the scales, and in units of the noise.
+Tile Polisher::residual_of(ConstTile tile, const Approximation& approximation) {
+  const Factors& factors = approximation.factors;
+  const Tile residual = padded_tile(tile.shape, residual_);
+  const double per_unit = two_to(-std::int64_t(approximation.noise));
+  std::vector<double> scales(factors.v_numbers());
+  for (Index j = 0; j < std::ssize(scales); ++j)
+    scales[j] = two_to(-factors.scales.cols[j / tile.shape.parts]);
+  prediction_.start(factors);
+  for (Index i = 0; i < tile.shape.rows; ++i) {
+    scaled_errors(tile[i], prediction_.row(i), scales.data(), per_unit * two_to(-factors.scales.rows[i]),
+                  std::ssize(scales), residual[i]);
+  }
+  return residual;
+}
+
+// Fits each row of the residual by the fixed vectors, and moves the fit from there to their partners. A
+// complex vector v counts as two real ones, v and i·v.
+void Polisher::refit(Tile residual, const std::vector<double>& fixed, double unit,
+                     std::vector<double>& corrected) {
+  const Index parts = residual.shape.parts, rows = residual.shape.rows, count = residual.shape.row_numbers();
+  const Index depth = std::ssize(fixed) / count * parts;
+  const Tile basis = padded_tile({depth, count}, basis_), gram = padded_tile({depth, depth}, gram_);
+  const Tile weights = padded_tile({depth, rows}, weights_);
+  for (Index t = 0; t < depth; t += parts) {
+    std::copy_n(&fixed[t / parts * count], count, basis[t]);
+    for (Index j = 0; parts == 2 && j < count; j += 2)
+      basis[t + 1][j] = -basis[t][j + 1], basis[t + 1][j + 1] = basis[t][j];
+  }
+  const auto operand = [](ConstTile x) {
+    return Operand{x.data, x.shape.rows, x.shape.row_numbers(), x.stride, 1};
+  };
+  const auto into = [](Tile x) {
+    return [x](Index i, const double* row) { std::copy_n(row, round_up(x.shape.cols, kRun), x[i]); };
+  };
+
+  multiply(operand(basis), operand(basis).transposed(), into(gram));
+  if (!cholesky(gram)) return;
+  multiply(operand(basis), operand(residual).transposed(), into(weights));
+  substitute(kernels_, gram, weights);
+  multiply(operand(weights).transposed(), operand(basis),
+           [&](Index i, const double* fit) { add_multiple(fit, -1, count, residual[i]); });
+  for (Index t = 0; t < depth; ++t) {
+    for (Index i = 0; i < rows; ++i)
+      corrected[(t / parts * rows + i) * parts + t % parts] += unit * weights[t][i];
+  }
+}
+
+}  // namespace farsolve::codec

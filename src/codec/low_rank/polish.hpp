@@ -1,0 +1,38 @@
+#pragma once
+
+#include "codec/low_rank/cross_approximation.hpp"
+#include "codec/low_rank/prediction.hpp"
+
+namespace farsolve::codec {
+
+// A cross approximation is exact in its pivots' rows and columns, so it spreads their noise over the whole
+// tile. One sweep of alternating least squares takes that out again. With R = T − U·V:
+//
+//   U += R·Vᴴ·(V·Vᴴ)⁻¹,  and then with the new R,  V += (Uᴴ·U)⁻¹·Uᴴ·R
+class Polisher {
+ public:
+  explicit Polisher(const Kernels& kernels) : kernels_(kernels), prediction_(kernels) {}
+
+  // It also lowers the noise.
+  void polish(ConstTile tile, Approximation& approximation);
+
+ private:
+  Tile residual_of(ConstTile tile, const Approximation& approximation);
+  void refit(Tile residual, const std::vector<double>& fixed, double unit, std::vector<double>& corrected);
+
+  // A real matrix with any strides.
+  struct Operand {
+    const double* data;
+    Index rows, cols, row_stride, col_stride;
+
+    Operand transposed() const { return {data, cols, rows, col_stride, row_stride}; }
+  };
+  // Calls take(i, row i of a·b), whose rows are padded to whole runs.
+  void multiply(Operand a, Operand b, const auto& take);
+
+  const Kernels& kernels_;
+  Prediction prediction_;
+  Scratch<double> residual_, transposed_, basis_, gram_, weights_, packed_a_, packed_b_, panel_;
+};
+
+}  // namespace farsolve::codec
