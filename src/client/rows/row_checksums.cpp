@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "client/rows/word_lanes.hpp"
+#include "core/word_lanes.hpp"
 
 namespace farsolve::client {
 namespace {

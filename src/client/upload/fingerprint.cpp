@@ -3,13 +3,12 @@
 #include <cstring>
 
 #include "client/rows/array_view.hpp"
-#include "client/rows/word_lanes.hpp"
 #include "core/api/job_id.hpp"
 
 namespace farsolve::client {
 namespace {
 
-__extension__ using Wide = unsigned __int128;
+using Word = std::uint64_t;
 
 // Numbers of a piece by columns, which are turned into rows in the cache.
 constexpr Index kTurnedAtOnce = 16384;
@@ -20,40 +19,6 @@ Word weight(Word key, Index index) {
   z = (z ^ (z >> 30)) * 0xbf58476d1ce4e5b9;
   z = (z ^ (z >> 27)) * 0x94d049bb133111eb;
   return z ^ (z >> 31);
-}
-
-// sum += term · 2^(64 · place), where the term is at most a product of two words.
-void add_at(Fingerprint::Sum& sum, std::size_t place, Wide term) {
-  for (; term != 0 && place < sum.size(); ++place, term >>= 64)
-    sum[place] = std::uint64_t(term += sum[place]);
-}
-
-// sum += outer · Σ weights[k] · (bits(numbers[k]) + 1), for fewer than 2^32 numbers. A vector multiplies
-// halves of words. Each sum of such products is known modulo 2^64, and that of their upper halves gives the
-// rest.
-void add_line(Fingerprint::Sum& sum, Word outer, const Word* weights, const double* numbers, Index count) {
-  Word wrapped[4] = {}, upper[4] = {};
-  in_word_lanes(count, [&]<class Words>(Index first, Index end) {
-    Words wrapped_here[4] = {}, upper_here[4] = {}, x, w, product;
-    for (Index k = first; k < end; k += kLanesOf<Words>) {
-      load(x, numbers + k), load(w, weights + k);
-      x += 1;
-#pragma GCC unroll 4
-      for (int p = 0; p < 4; ++p) {
-        multiply_halves(product, x >> p / 2 * 32, w >> p % 2 * 32);
-        wrapped_here[p] += product, upper_here[p] += product >> 32;
-      }
-    }
-#pragma GCC unroll 4
-    for (int p = 0; p < 4; ++p)
-      wrapped[p] += sum_of_lanes(wrapped_here[p]), upper[p] += sum_of_lanes(upper_here[p]);
-  });
-  const auto lower = [&](int p) { return Wide(wrapped[p] - (upper[p] << 32)); };
-  const Wide low = lower(0) + ((upper[0] + lower(1) + lower(2)) << 32);
-  const Wide high = (low >> 64) + upper[1] + upper[2] + lower(3) + (Wide(upper[3]) << 32);
-  add_at(sum, 0, Wide(outer) * Word(low));
-  add_at(sum, 1, Wide(outer) * Word(high));
-  add_at(sum, 2, Wide(outer) * Word(high >> 64));
 }
 
 }  // namespace
@@ -112,9 +77,7 @@ Fingerprint::Sum Fingerprint::sum_of(const MatrixPiece& piece, std::span<const d
   return sum;
 }
 
-void Fingerprint::add(const Sum& terms) {
-  for (std::size_t place = 0; place < terms.size(); ++place) add_at(sum_, place, terms[place]);
-}
+void Fingerprint::add(const Sum& terms) { add_sum(sum_, terms); }
 
 std::string Fingerprint::hex() const {
   return to_hex(sha256(fmt::format("{} {} {}", parts_.n, name_of(parts_.dtype), fmt::join(sum_, " "))));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <mutex>
 #include <span>
@@ -8,6 +7,7 @@
 #include <vector>
 
 #include "core/api/matrix_pieces.hpp"
+#include "core/weighted_sum.hpp"
 
 namespace farsolve::client {
 
@@ -21,7 +21,7 @@ namespace farsolve::client {
 // repeats their own job.
 class Fingerprint {
  public:
-  using Sum = std::array<std::uint64_t, 4>;  // least significant first; 2^42 terms of 192 bits fit
+  using Sum = WeightedSum;
 
   Fingerprint(const std::string& job_id, MatrixParts parts);
 

@@ -8,44 +8,13 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little, "words are stored as they lie in memory");
 
-using Word = std::uint64_t;
-__extension__ using Wide = unsigned __int128;
-
 // Of a line. Their weights stay in the cache while all lines pass.
 constexpr Index kPlacesAtOnce = 1024;
-
-struct Sum192 {
-  Wide low = 0;
-  Word high = 0;
-
-  void add(Wide term) { high += __builtin_add_overflow(low, term, &low); }
-};
-
-// sum += term · 2^(64 · word)
-void add_at(std::array<Word, 4>& sum, int word, Wide term) {
-  for (; word < 4; ++word) term = (term >> 64) + __builtin_add_overflow(sum[word], Word(term), &sum[word]);
-}
-
-void add_product(std::array<Word, 4>& sum, Word factor, const Sum192& line) {
-  add_at(sum, 0, Wide(factor) * Word(line.low));
-  add_at(sum, 1, Wide(factor) * Word(line.low >> 64));
-  add_at(sum, 2, Wide(factor) * line.high);
-}
-
-// start + Σ weights[k] · bits(numbers[k · step])
-[[gnu::noinline]] Sum192 weigh(Sum192 start, std::span<const Word> weights, const double* numbers,
-                               Index step) {
-  for (const Word weight : weights) start.add(Wide(weight) * std::bit_cast<Word>(*numbers)), numbers += step;
-  return start;
-}
 
 }  // namespace
 
 Terms& Terms::operator+=(const Terms& other) {
-  for (std::size_t k = 0; k < sums_.size(); ++k) {
-    const Sum more = other.sums_[k];
-    for (int word = 0; word < 4; ++word) add_at(sums_[k], word, more[word]);
-  }
+  for (std::size_t k = 0; k < sums_.size(); ++k) add_sum(sums_[k], other.sums_[k]);
   return *this;
 }
 
@@ -93,22 +62,23 @@ Terms Identity::terms(std::span<const Weights> of_lines, std::span<const Index> 
     return all[k][draw];
   };
   Terms terms;
-  std::array<std::vector<Word>, 2> weights;
+  std::array<std::array<std::uint64_t, kPlacesAtOnce>, 2> weights;
+  std::array<double, kPlacesAtOnce> one_part;
   for (Index first = 0; first < length; first += kPlacesAtOnce) {
-    std::array<Sum192, 2> ones;
-    for (const int draw : {0, 1}) {
-      weights[draw].clear();
-      for (const Index place : places.subspan(first, std::min(kPlacesAtOnce, length - first))) {
-        weights[draw].push_back(weight_of(of_places, place, draw));
-        ones[draw].add(weights[draw].back());
-      }
+    const Index count = std::min(kPlacesAtOnce, length - first);
+    for (Index k = 0; k < count; ++k) {
+      for (const int draw : {0, 1}) weights[draw][k] = weight_of(of_places, places[first + k], draw);
     }
     for (Index line = 0; line < std::ssize(lines); ++line) {
       for (Index part = 0; part < parts; ++part) {
         const double* numbers = &block[(line * length + first) * parts + part];
+        if (parts == 2) {
+          for (Index k = 0; k < count; ++k) one_part[k] = numbers[2 * k];
+          numbers = one_part.data();
+        }
         for (const int draw : {0, 1})
-          add_product(terms.sums_[2 * part + draw], weight_of(of_lines, lines[line], draw),
-                      weigh(ones[draw], weights[draw], numbers, parts));
+          add_line(terms.sums_[2 * part + draw], weight_of(of_lines, lines[line], draw), weights[draw].data(),
+                   numbers, count);
       }
     }
   }

@@ -6,10 +6,11 @@
 
 #include "core/api/dtype.hpp"
 #include "core/digest.hpp"
+#include "core/weighted_sum.hpp"
 
 // What a matrix is, whatever order, tiling or form carried it, by rows or by columns (journal/3671):
 //
-//   F = Σ r(i) · s(j) · (bits(a_ij) + 1),   over the integers,
+//   F = Σ r(i) · s(j) · ((bits(a_ij) + 1) mod 2^64),   over the integers,
 //
 // with i and j in the user's numbering. There is one F for the real parts and one for the imaginary ones,
 // and each is taken twice, with independent 64-bit weights r and s that come from a key. Two matrices that
@@ -34,8 +35,7 @@ class Terms {
  private:
   friend class Identity;
 
-  using Sum = std::array<std::uint64_t, 4>;  // the lowest word first; 2^64 terms fit
-  std::array<Sum, 4> sums_ = {};             // real, real, imaginary, imaginary
+  std::array<WeightedSum, 4> sums_ = {};  // real, real, imaginary, imaginary
 };
 
 class Identity {

@@ -10,6 +10,8 @@ namespace farsolve::codec {
 namespace {
 
 constexpr Index kSamples = 384;
+// Of the few rows that a pipe holds, so that their order costs less than their coding.
+constexpr Index kFewestSamples = 64, kRowsPerSample = 8;
 // The sampled columns lie in so many runs, each of which is a page or two of a row in a file.
 constexpr Index kRuns = 32, kRunWidth = 512;
 
@@ -38,7 +40,8 @@ bool has_strong_diagonal(const Points& of_columns, std::span<const Index> sample
 }
 
 Ordering from_sampled_rows(const Entries& entries, const Threads& threads) {
-  const std::vector<Index> sample = spread(entries.rows(), kSamples);
+  const std::vector<Index> sample =
+      spread(entries.rows(), std::clamp(entries.rows() / kRowsPerSample, kFewestSamples, kSamples));
   const Points points = Points::of_columns(entries, sample, threads);
   Order cols = cluster(points, threads);
   const bool alike = entries.rows() == entries.cols() && has_strong_diagonal(points, sample);

@@ -88,14 +88,15 @@ TEST_P(Identities, TellZerosFromMissingEntriesAndFromEntriesThatComeTwice) {
 // The definition, in the plainest way. Stored matrices depend on it.
 TEST_P(Identities, AreTheSumsOverTheIntegers) {
   using boost::multiprecision::uint256_t;
-  std::fill_n(numbers.begin(), kCols * parts, std::bit_cast<double>(~0ull));
+  std::fill_n(numbers.begin(), kCols * parts, std::bit_cast<double>(~1ull));
+  numbers.back() = std::bit_cast<double>(~0ull);
   const Digest seed = sha256(fmt::format("farsolve matrix 7 2100 {} job", name_of(GetParam())));
   std::vector<std::array<std::uint64_t, 4>> weights(kCols);
   for (Index k = 0; k < kCols; ++k) std::memcpy(&weights[k], sha256(seed + std::to_string(k)).data(), 32);
   uint256_t sums[4];
   for (Index k = 0; k < std::ssize(numbers); ++k) {
     for (const int draw : {0, 1})
-      sums[k % parts * 2 + draw] += (uint256_t(std::bit_cast<std::uint64_t>(numbers[k])) + 1) *
+      sums[k % parts * 2 + draw] += uint256_t(std::bit_cast<std::uint64_t>(numbers[k]) + 1) *
                                     weights[k / parts / kCols][draw] * weights[k / parts % kCols][2 + draw];
   }
   std::string bytes;

@@ -12,7 +12,7 @@
 
 // Loops over 64-bit words that multiply their halves. The compiler does not find the instruction for that.
 // Vectors are passed by reference, since the code that passes them is compiled for no particular processor.
-namespace farsolve::client {
+namespace farsolve {
 
 using Word = std::uint64_t;
 
@@ -73,4 +73,4 @@ Word sum_of_lanes(const Words& words) {
   return sum;
 }
 
-}  // namespace farsolve::client
+}  // namespace farsolve
