@@ -29,6 +29,9 @@ foreach(suite ${suites})
   add_shards(${suite} ${shards})
 endforeach()
 
+set_source_files_properties(unit/codec/format_test.cpp PROPERTIES
+                            COMPILE_DEFINITIONS SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/fuzz/corpus/coded_tile")
+
 # A model that misbehaves as its data says: bin/wayward.
 if(NOT SANITIZE)
   add_model(wayward bin models/wayward.c)

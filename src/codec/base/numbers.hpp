@@ -15,6 +15,7 @@ using Small = std::int16_t;  // exponents, lengths and the like, of which a vect
 
 inline constexpr int kExponentBias = 1023;
 inline constexpr int kFractionBits = 52;
+inline constexpr Word kSignBit = Word(1) << 63;
 
 [[gnu::always_inline]] inline Word bits_of(double x) { return std::bit_cast<Word>(x); }
 [[gnu::always_inline]] inline std::int64_t biased_exponent(double x) { return bits_of(x) << 1 >> 53; }

@@ -10,15 +10,8 @@ namespace farsolve::codec {
 namespace {
 namespace avx512 {
 
-#define FARSOLVE_INLINE FARSOLVE_TARGET [[gnu::always_inline]] inline
-
-using Words [[gnu::vector_size(64)]] = Word;
 using Signed [[gnu::vector_size(64)]] = std::int64_t;
-using Smalls [[gnu::vector_size(64)]] = Small;
 
-FARSOLVE_INLINE Words load_words(const void* from) { return Words(_mm512_loadu_si512(from)); }
-FARSOLVE_INLINE Smalls load_smalls(const Small* from) { return Smalls(_mm512_loadu_si512(from)); }
-FARSOLVE_INLINE void store_smalls(Small* to, Smalls x) { _mm512_storeu_si512(to, __m512i(x)); }
 FARSOLVE_INLINE Words widened(const Small* from) {
   return Words(_mm512_cvtepu16_epi64(_mm_loadu_si128(reinterpret_cast<const __m128i*>(from))));
 }
@@ -43,6 +36,9 @@ FARSOLVE_INLINE Words down(Words x, Words count) {
 FARSOLVE_INLINE Words signed_down(Words x, Words count) {
   return Words(_mm512_srav_epi64(__m512i(x), __m512i(count)));
 }
+FARSOLVE_INLINE Words picked(Words x, Words places) {
+  return Words(_mm512_permutexvar_epi64(__m512i(places), __m512i(x)));
+}
 FARSOLVE_INLINE Words flip_negative(Words bits) {
   return bits ^ (Words(Signed(bits) >> 63) & (~Word(0) >> 1));
 }
@@ -58,10 +54,10 @@ FARSOLVE_INLINE Smalls running_sums(Smalls x) {
 FARSOLVE_TARGET void exponents(const double* p, const Small* col_scales, Small least, Index padded,
                                Small* exponents) {
   for (Index j = 0; j < padded; j += kRun) {
-    const Words run[] = {load_words(p + j), load_words(p + j + 8), load_words(p + j + 16),
-                         load_words(p + j + 24)};
+    const Words run[] = {load<Words>(p + j), load<Words>(p + j + 8), load<Words>(p + j + 16),
+                         load<Words>(p + j + 24)};
     const Smalls exponent = narrowed<3>(run) >> 4 & 2047;
-    store_smalls(exponents + j, exponent >= load_smalls(col_scales + j) + least ? exponent : 0);
+    store(exponents + j, exponent >= load<Smalls>(col_scales + j) + least ? exponent : 0);
   }
 }
 
@@ -101,7 +97,7 @@ FARSOLVE_TARGET void restore_from(const PredictedRow& row, const Word* differenc
   const Index ahead = row.ahead;
   for_each_place<kHasSpareBits>(row, [=](Index j, __mmask8 lanes, Words predicted) FARSOLVE_LAMBDA_TARGET {
     __builtin_prefetch(entries + ahead + j, 0, 2);
-    const Words folded = load_words(differences + j), place = predicted + (folded >> 1 ^ -(folded & 1));
+    const Words folded = load<Words>(differences + j), place = predicted + (folded >> 1 ^ -(folded & 1));
     const Words bits = kHasSpareBits ? flip_negative(up(place, spare_bits)) & digits : flip_negative(place);
     _mm512_mask_storeu_epi64(entries + j, lanes, __m512i(bits));
   });
@@ -121,7 +117,7 @@ FARSOLVE_TARGET void lengths(const Word* integers, Index padded, Small* lengths)
 #pragma GCC unroll 4
     for (Index q = 0; q < 4; ++q)
       zeros[q] = Words(_mm512_lzcnt_epi64(_mm512_loadu_si512(integers + j + 8 * q)));
-    store_smalls(lengths + j, 64 - narrowed<0>(zeros));
+    store(lengths + j, 64 - narrowed<0>(zeros));
   }
 }
 
@@ -131,15 +127,10 @@ FARSOLVE_TARGET void symbols(const Word* integers, const Small* lengths, const S
     Words quotients[4];
 #pragma GCC unroll 4
     for (Index q = 0; q < 4; ++q)
-      quotients[q] = down(load_words(integers + j + 8 * q), widened(orders + j + 8 * q));
-    store_smalls(symbols + j,
-                 loops::symbol_of(load_smalls(lengths + j), load_smalls(orders + j), narrowed<0>(quotients)));
+      quotients[q] = down(load<Words>(integers + j + 8 * q), widened(orders + j + 8 * q));
+    store(symbols + j,
+          loops::symbol_of(load<Smalls>(lengths + j), load<Smalls>(orders + j), narrowed<0>(quotients)));
   }
-}
-
-FARSOLVE_TARGET void widths(const Small* symbols, const Small* orders, Index padded, Small* widths) {
-  for (Index j = 0; j < padded; j += kRun)
-    store_smalls(widths + j, loops::width_of(load_smalls(symbols + j), load_smalls(orders + j)));
 }
 
 // A short symbol's code fits in a byte, and one instruction closes the gaps between eight of those.
@@ -169,8 +160,7 @@ FARSOLVE_TARGET void put_plain(const Word* integers, const Small* widths, Index 
   Word kept[1 + kStretch + 8];
   for (Index first = 0; first < padded; first += kStretch) {
     const Index count = std::min(kStretch, padded - first);
-    for (Index j = 0; j < count; j += kRun)
-      store_smalls(ends + j, running_sums(load_smalls(widths + first + j)));
+    for (Index j = 0; j < count; j += kRun) store(ends + j, running_sums(load<Smalls>(widths + first + j)));
     constexpr Words kLast = Words{} + 7;
     const __m512i zero = _mm512_setzero_si512();
     Words before = Words{} + to.held;
@@ -178,7 +168,7 @@ FARSOLVE_TARGET void put_plain(const Word* integers, const Small* widths, Index 
     kept[0] = 0;
     for (Index j = 0; j < count; j += 8) {
       const Words width = widened(widths + first + j), start = (widened(ends + j) - width + at) & 63;
-      const Words field = load_words(integers + first + j) & ~up(~Words{}, width);
+      const Words field = load<Words>(integers + first + j) & ~up(~Words{}, width);
       const Words spilt = down(field, 64 - start);
       Words sum = up(field, start) | spilt;
       sum ^= Words(_mm512_alignr_epi64(__m512i(sum), zero, 7));
@@ -187,10 +177,10 @@ FARSOLVE_TARGET void put_plain(const Word* integers, const Small* widths, Index 
       const __mmask8 ends_word = _mm512_test_epi64_mask(__m512i(start + width), __m512i(Words{} + 64));
       _mm512_storeu_si512(kept + 1 + words,
                           _mm512_maskz_compress_epi64(ends_word, __m512i(sum ^ before ^ spilt)));
-      before ^= __builtin_shuffle(sum, kLast), words += std::popcount(ends_word), at += ends[j + 7];
+      before ^= picked(sum, kLast), words += std::popcount(ends_word), at += ends[j + 7];
     }
     for (Word w = 0; w < words; w += 8)
-      _mm512_storeu_si512(to.next + 8 * w, __m512i(load_words(kept + w) ^ load_words(kept + w + 1)));
+      _mm512_storeu_si512(to.next + 8 * w, __m512i(load<Words>(kept + w) ^ load<Words>(kept + w + 1)));
     const Word rest = before[0] ^ kept[words];
     to = {to.next + 8 * words};
     to.put(rest, at % 64);
@@ -207,14 +197,13 @@ FARSOLVE_TARGET void get_plain(BitReader& from, const Small* symbols, const Smal
   for (Index first = 0; first < padded; first += kStretch) {
     const Index count = std::min(kStretch, padded - first);
     for (Index j = 0; j < count; j += kRun) {
-      store_smalls(tops + j, loops::top_of(load_smalls(symbols + first + j)));
-      store_smalls(ends + j, running_sums(load_smalls(widths + first + j)));
+      store(tops + j, loops::top_of(load<Smalls>(symbols + first + j)));
+      store(ends + j, running_sums(load<Smalls>(widths + first + j)));
     }
     for (Index j = 0; j < count; j += 8) {
       const Words width = widened(widths + first + j), start = widened(ends + j) - width + at % 8;
-      const Words loaded = load_words(bytes + at / 8), word = start >> 6, shift = start & 63;
-      const Words field =
-          down(__builtin_shuffle(loaded, word), shift) | up(__builtin_shuffle(loaded, word + 1), 64 - shift);
+      const Words loaded = load<Words>(bytes + at / 8), word = start >> 6, shift = start & 63;
+      const Words field = down(picked(loaded, word), shift) | up(picked(loaded, word + 1), 64 - shift);
       _mm512_storeu_si512(integers + first + j,
                           __m512i((field & ~up(~Words{}, width)) | up(widened(tops + j), width)));
       at += ends[j + 7];

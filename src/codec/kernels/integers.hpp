@@ -5,8 +5,7 @@
 
 #include "codec/kernels/products.hpp"
 
-// The integer kernels as plain loops, which define them. The including file defines FARSOLVE_TARGET, for
-// which the compiler vectorizes what it can.
+// The integer kernels as plain loops, which define them.
 namespace farsolve::codec {
 namespace {
 namespace loops {
@@ -19,17 +18,22 @@ FARSOLVE_TARGET inline void exponents(const double* __restrict p, const Small* _
   }
 }
 
-// The prediction's place among the numbers that an entry can be.
+// The place of a float64's bits among the numbers that an entry can be.
+[[gnu::always_inline]] inline Word place_of(Word bits, int spare_bits) {
+  return (flip_negative(bits) ^ kSignBit) >> spare_bits;
+}
+
+// The same for a prediction, which is rounded.
 [[gnu::always_inline]] inline Word place_of(double prediction, Small exponent, int spare_bits) {
   const Word bits = bits_of(prediction) & -Word(exponent != 0), half = Word(1) << spare_bits >> 1;
-  return std::int64_t(flip_negative(bits + half)) >> spare_bits;
+  return place_of(bits + half, spare_bits);
 }
 
 FARSOLVE_TARGET inline void differences(const PredictedRow& row, const double* __restrict entries,
                                         Word* __restrict differences) {
   const auto [p, exponents, count, spare_bits, ahead] = row;
   for (Index j = 0; j < count; ++j) {
-    const Word place = std::int64_t(flip_negative(bits_of(entries[j]))) >> spare_bits;
+    const Word place = place_of(bits_of(entries[j]), spare_bits);
     differences[j] = zigzag(place - place_of(p[j], exponents[j], spare_bits));
   }
 }
@@ -39,7 +43,8 @@ FARSOLVE_TARGET inline void restore(const PredictedRow& row, const Word* __restr
   const auto [p, exponents, count, spare_bits, ahead] = row;
   for (Index j = 0; j < count; ++j) {
     const Word place = place_of(p[j], exponents[j], spare_bits) + unzigzag(differences[j]);
-    entries[j] = std::bit_cast<double>(flip_negative(place << spare_bits) & ~Word(0) << spare_bits);
+    entries[j] =
+        std::bit_cast<double>(flip_negative(place << spare_bits ^ kSignBit) & ~Word(0) << spare_bits);
   }
 }
 
@@ -49,26 +54,23 @@ FARSOLVE_TARGET inline void lengths(const Word* __restrict integers, Index padde
 }
 
 // For one number or a vector of them: an integer's symbol, and what a symbol says of the integer.
-template <class Smalls>
-FARSOLVE_TARGET [[gnu::always_inline]] inline Smalls symbol_of(Smalls length, Smalls order, Smalls quotient) {
-  const Smalls escape = length - order + 1,
-               whole = length == 64 ? Smalls{} + kWholeSymbol + 1 : Smalls{} + kWholeSymbol;
-  const Smalls far = Smalls(escape + length) > 70 ? whole : Smalls(escape + 2);  // whichever is shorter
+template <class T>
+FARSOLVE_INLINE T symbol_of(T length, T order, T quotient) {
+  const T escape = length - order + 1, whole = length == 64 ? T{} + kWholeSymbol + 1 : T{} + kWholeSymbol;
+  const T far = T(escape + length) > 70 ? whole : T(escape + 2);  // whichever is shorter
   return escape < kPlainQuotients ? quotient : escape < kWholeSymbol ? escape : far;
 }
 
-template <class Smalls>
-FARSOLVE_TARGET [[gnu::always_inline]] inline Smalls width_of(Smalls symbol, Smalls order) {
-  const Smalls far = symbol < kWholeSymbol + 2 ? Smalls{} + 63 : Smalls(symbol - 4);
-  const Smalls width = order + (symbol < kPlainQuotients ? Smalls{}
-                                : symbol < kWholeSymbol  ? Smalls(symbol - 2)
-                                                         : far);
-  return width < 63 ? width : Smalls{} + 63;
+template <class T>
+FARSOLVE_INLINE T width_of(T symbol, T order) {
+  const T far = symbol < kWholeSymbol + 2 ? T{} + 63 : T(symbol - 4);
+  const T width = order + (symbol < kPlainQuotients ? T{} : symbol < kWholeSymbol ? T(symbol - 2) : far);
+  return width < 63 ? width : T{} + 63;
 }
 
-template <class Smalls>
-FARSOLVE_TARGET [[gnu::always_inline]] inline Smalls top_of(Smalls symbol) {
-  return symbol < kPlainQuotients ? symbol : symbol == kWholeSymbol ? Smalls{} : Smalls{} + 1;
+template <class T>
+FARSOLVE_INLINE T top_of(T symbol) {
+  return symbol < kPlainQuotients ? symbol : symbol == kWholeSymbol ? T{} : T{} + 1;
 }
 
 FARSOLVE_TARGET inline void symbols(const Word* __restrict integers, const Small* __restrict lengths,
@@ -79,7 +81,8 @@ FARSOLVE_TARGET inline void symbols(const Word* __restrict integers, const Small
 
 FARSOLVE_TARGET inline void widths(const Small* __restrict symbols, const Small* __restrict orders,
                                    Index padded, Small* __restrict widths) {
-  for (Index j = 0; j < padded; ++j) widths[j] = width_of(symbols[j], orders[j]);
+  for (Index j = 0; j < padded; j += 4 * kLanes)
+    store(widths + j, width_of(load<Smalls>(symbols + j), load<Smalls>(orders + j)));
 }
 
 FARSOLVE_TARGET inline void put_unary(const Small* symbols, Index count, BitWriter& to) {
@@ -101,15 +104,7 @@ FARSOLVE_TARGET inline void put_unary(const Small* symbols, Index count, BitWrit
 FARSOLVE_TARGET inline void put_plain(const Word* integers, const Small* widths, Index padded,
                                       BitWriter& to) {
   BitWriter out = to;
-  for (Index j = 0; j < padded; j += 2) {
-    const Word first = widths[j], second = widths[j + 1];
-    const Word a = low_bits(integers[j], first), b = low_bits(integers[j + 1], second);
-    if (first + second <= kShortField) {
-      out.put_short(a | b << first, first + second);
-    } else {
-      out.put(a, first), out.put(b, second);
-    }
-  }
+  for (Index j = 0; j < padded; ++j) out.put(low_bits(integers[j], widths[j]), widths[j]);
   to = out;
 }
 
@@ -146,22 +141,6 @@ FARSOLVE_TARGET inline Index find_ones(const char* words, Index count, Word firs
 }
 
 }  // namespace loops
-
-constexpr Kernels looped_kernels(const char* name) {
-  return {name,
-          multiply,
-          subtract,
-          loops::exponents,
-          loops::differences,
-          loops::restore,
-          loops::lengths,
-          loops::symbols,
-          loops::widths,
-          loops::put_unary,
-          loops::put_plain,
-          loops::get_plain,
-          loops::find_ones};
-}
 
 }  // namespace
 }  // namespace farsolve::codec

@@ -22,6 +22,9 @@ Vector swap_pairs(Vector x) { return Vector{x[1], x[0]}; }
 #include "codec/kernels/integers.hpp"
 
 const farsolve::codec::Kernels* farsolve::codec::plain_kernels() {
-  static constexpr Kernels kKernels = looped_kernels("plain");
+  static constexpr Kernels kKernels = {
+      "plain",          multiply,         subtract,        loops::exponents, loops::differences,
+      loops::restore,   loops::lengths,   loops::symbols,  loops::widths,    loops::put_unary,
+      loops::put_plain, loops::get_plain, loops::find_ones};
   return &kKernels;
 }

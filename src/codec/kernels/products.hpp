@@ -1,23 +1,10 @@
 #pragma once
 
-#include "codec/kernels/kernels.hpp"
+#include "codec/kernels/vectors.hpp"
 
-// The floating-point kernels. The including file defines FARSOLVE_TARGET, the type Vector of kLanes doubles,
-// kVectorsInPatch, and fused(a, b, c) = a·b + c with one rounding.
+// The floating-point kernels.
 namespace farsolve::codec {
 namespace {
-
-FARSOLVE_TARGET [[gnu::always_inline]] inline Vector load(const double* from) {
-  Vector x;
-  std::memcpy(&x, from, sizeof x);
-  return x;
-}
-
-FARSOLVE_TARGET [[gnu::always_inline]] inline void store(double* to, Vector x) {
-  std::memcpy(to, &x, sizeof x);
-}
-
-FARSOLVE_TARGET [[gnu::always_inline]] inline Vector everywhere(double x) { return x - Vector{}; }
 
 FARSOLVE_TARGET void multiply(Index depth, const double* u, const double* v, Index padded, double* p) {
   for (Index j = 0; j < padded; j += kVectorsInPatch * kLanes) {
@@ -28,8 +15,8 @@ FARSOLVE_TARGET void multiply(Index depth, const double* u, const double* v, Ind
       for (Index r = 0; r < kPanelRows; ++r) {
 #pragma GCC unroll 8
         for (Index c = 0; c < kVectorsInPatch; ++c)
-          sums[r][c] =
-              fused(everywhere(u[t * kPanelRows + r]), load(columns + t * kRun + c * kLanes), sums[r][c]);
+          sums[r][c] = fused(everywhere(u[t * kPanelRows + r]), load<Vector>(columns + t * kRun + c * kLanes),
+                             sums[r][c]);
       }
     }
 #pragma GCC unroll 8
@@ -42,17 +29,16 @@ FARSOLVE_TARGET void multiply(Index depth, const double* u, const double* v, Ind
 
 // The largest terms go first, so that rounding errors shrink with what is left.
 template <Index kParts, Index kVectors>
-FARSOLVE_TARGET [[gnu::always_inline]] inline void subtract_patch(Index rank, const double* weights,
-                                                                  const double* basis, Index stride,
-                                                                  double* x) {
+FARSOLVE_INLINE void subtract_patch(Index rank, const double* weights, const double* basis, Index stride,
+                                    double* x) {
   Vector rest[kVectors], signs;
   for (Index lane = 0; lane < kLanes; ++lane) signs[lane] = lane % 2 == 0 ? 1 : -1;
 #pragma GCC unroll 8
-  for (Index c = 0; c < kVectors; ++c) rest[c] = load(x + c * kLanes);
+  for (Index c = 0; c < kVectors; ++c) rest[c] = load<Vector>(x + c * kLanes);
   for (Index l = 0; l < rank; ++l) {
 #pragma GCC unroll 8
     for (Index c = 0; c < kVectors; ++c) {
-      const Vector term = load(basis + l * stride + c * kLanes);
+      const Vector term = load<Vector>(basis + l * stride + c * kLanes);
       rest[c] = fused(everywhere(-weights[l * kParts]), term, rest[c]);
       if constexpr (kParts == 2) rest[c] = fused(signs * weights[2 * l + 1], swap_pairs(term), rest[c]);
     }

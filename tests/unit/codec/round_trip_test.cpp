@@ -109,6 +109,24 @@ TEST(Codec, ASmallImaginaryPartIsPredictedToItsOwnLastPlaces) {
   EXPECT_LT(bits_for_each_number(smooth_tile({300, 300, 2}, random).set(unequal)), 6);
 }
 
+TEST(Codec, PolishingSavesBits) {
+  Random random(1);
+  for (const Index parts : {1, 2}) {
+    OwnedTile tile = smooth_tile({400, 400, parts}, random, 1.1);
+    tile.set([&](double x, Index, Index) { return x + 1e-13 * (uniform(random) - 0.5); });
+    EXPECT_LT(bits_for_each_number(tile, Effort::polished), bits_for_each_number(tile) - 0.3);
+  }
+}
+
+TEST(Codec, ARowOfRoundedZerosWithAFewLargeEntriesDoesNotSpoilTheOthers) {
+  Random random(1);
+  OwnedTile tile = smooth_tile({500, 500, 1}, random);
+  tile.set([&](double x, Index i, Index j) {
+    return i == 77 && j % 10 != 9 ? 1e-17 * uniform(random) : x;
+  });
+  EXPECT_LT(bits_for_each_number(tile), 6);
+}
+
 TEST(Codec, ZerosCostNextToNothing) {
   for (const Effort effort : kEfforts) {
     for (const double zero : {0.0, -0.0}) {

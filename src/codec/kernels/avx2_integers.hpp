@@ -1,0 +1,106 @@
+#pragma once
+
+#include <immintrin.h>
+
+#include "codec/kernels/integers.hpp"
+
+// The integer kernels that the compiler does not vectorize well for AVX2, 16 numbers at a time.
+namespace farsolve::codec {
+namespace {
+namespace avx2 {
+
+FARSOLVE_INLINE Words widened(const Small* from) {
+  return Words(_mm256_cvtepu16_epi64(_mm_loadu_si64(from)));
+}
+
+// Each word is under 2¹⁶.
+FARSOLVE_INLINE Smalls narrowed(const Words (&words)[4]) {
+  const __m256i halves = _mm256_packus_epi32(_mm256_packus_epi32(__m256i(words[0]), __m256i(words[1])),
+                                             _mm256_packus_epi32(__m256i(words[2]), __m256i(words[3])));
+  return Smalls(_mm256_permutevar8x32_epi32(halves, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7)));
+}
+
+FARSOLVE_TARGET void exponents(const double* p, const Small* col_scales, Small least, Index padded,
+                               Small* exponents) {
+  for (Index j = 0; j < padded; j += 16) {
+    Words tops[4];
+#pragma GCC unroll 4
+    for (Index q = 0; q < 4; ++q) tops[q] = load<Words>(p + j + 4 * q) >> kFractionBits;
+    const Smalls exponent = narrowed(tops) & 2047;
+    store(exponents + j, exponent >= load<Smalls>(col_scales + j) + least ? exponent : 0);
+  }
+}
+
+// There is no count of leading zeros. But each half of a word becomes a double exactly, which has an
+// exponent.
+FARSOLVE_TARGET void lengths(const Word* integers, Index padded, Small* lengths) {
+  for (Index j = 0; j < padded; j += 16) {
+    Words exponents[4];
+#pragma GCC unroll 4
+    for (Index q = 0; q < 4; ++q) {
+      const Words z = load<Words>(integers + j + 4 * q);
+      const Vector high = Vector(z >> 32 | bits_of(0x1p84)) - 0x1p84,
+                   low = Vector((z & 0xffffffff) | bits_of(0x1p52)) - 0x1p52;
+      exponents[q] = Words(_mm256_max_pd(high, low + 0.5)) >> kFractionBits;
+    }
+    store(lengths + j, narrowed(exponents) - (kExponentBias - 1));
+  }
+}
+
+FARSOLVE_TARGET void symbols(const Word* integers, const Small* lengths, const Small* orders, Index padded,
+                             Small* symbols) {
+  for (Index j = 0; j < padded; j += 16) {
+    Words quotients[4];
+#pragma GCC unroll 4
+    for (Index q = 0; q < 4; ++q)
+      quotients[q] = load<Words>(integers + j + 4 * q) >> widened(orders + j + 4 * q) & 0xffff;
+    store(symbols + j,
+          loops::symbol_of(load<Smalls>(lengths + j), load<Smalls>(orders + j), narrowed(quotients)));
+  }
+}
+
+// Four fields begin within 32 bytes, so a permutation fetches their first words, and another the next.
+FARSOLVE_TARGET void get_plain(BitReader& from, const Small* symbols, const Small* widths, Index padded,
+                               Word* integers) {
+  const char* const bytes = from.bytes;
+  Word at = from.at;
+  for (Index first = 0; first < padded; first += 16) {
+    alignas(32) Small tops[16];
+    store(tops, loops::top_of(load<Smalls>(symbols + first)));
+#pragma GCC unroll 4
+    for (Index j = 0; j < 16; j += 4) {
+      const Word four = load<Word>(widths + first + j), ends = four * 0x0001000100010001;
+      const Words start = Words(_mm256_cvtepu16_epi64(_mm_cvtsi64_si128(std::int64_t(ends - four)))) + at % 8;
+      const Words half = start >> 6 << 1, halves = half | (half + 1) << 32, shift = start & 63,
+                  width = widened(widths + first + j);
+      const char* const near = bytes + at / 8;
+      const Words low = Words(_mm256_permutevar8x32_epi32(load<__m256i>(near), __m256i(halves))) >> shift;
+      const Words high = Words(_mm256_permutevar8x32_epi32(load<__m256i>(near + 8), __m256i(halves)))
+                         << 1 << (shift ^ 63);
+      store(integers + first + j, ((low | high) & ~(~Words{} << width)) | widened(tops + j) << width);
+      at += ends >> 48;
+    }
+  }
+  from.at = at;
+}
+
+// Where four fields fit in one store, as they mostly do, a vector joins them.
+FARSOLVE_TARGET void put_plain(const Word* integers, const Small* widths, Index padded, BitWriter& to) {
+  BitWriter out = to;
+  for (Index j = 0; j < padded; j += 4) {
+    const Word four = load<Word>(widths + j), ends = four * 0x0001000100010001;
+    if (ends >> 48 > kShortField) {
+      for (Index k = j; k < j + 4; ++k) out.put(low_bits(integers[k], widths[k]), widths[k]);
+      continue;
+    }
+    const Words start = Words(_mm256_cvtepu16_epi64(_mm_cvtsi64_si128(std::int64_t(ends - four))));
+    const auto placed = __m256i((load<Words>(integers + j) & ~(~Words{} << widened(widths + j))) << start);
+    const __m128i pairs = _mm256_castsi256_si128(placed) | _mm256_extracti128_si256(placed, 1);
+    out.put_short(pairs[0] | pairs[1], ends >> 48);
+  }
+  to = out;
+}
+
+}  // namespace avx2
+}  // namespace
+}  // namespace farsolve::codec
