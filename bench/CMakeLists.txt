@@ -5,6 +5,9 @@ target_link_libraries(numeric_bench PRIVATE numeric examples CLI11::CLI11)
 add_executable(codec_bench codec/main.cpp)
 target_link_libraries(codec_bench PRIVATE codec CLI11::CLI11)
 
+add_executable(codec_tiles codec/tiles.cpp)
+target_link_libraries(codec_tiles PRIVATE codec client CLI11::CLI11)
+
 add_executable(ratios_bench codec/ratios/main.cpp)
 target_link_libraries(ratios_bench PRIVATE codec client CLI11::CLI11)
 

@@ -121,9 +121,7 @@ TEST(Codec, PolishingSavesBits) {
 TEST(Codec, ARowOfRoundedZerosWithAFewLargeEntriesDoesNotSpoilTheOthers) {
   Random random(1);
   OwnedTile tile = smooth_tile({500, 500, 1}, random);
-  tile.set([&](double x, Index i, Index j) {
-    return i == 77 && j % 10 != 9 ? 1e-17 * uniform(random) : x;
-  });
+  tile.set([&](double x, Index i, Index j) { return i == 0 && j % 10 != 9 ? 1e-17 * uniform(random) : x; });
   EXPECT_LT(bits_for_each_number(tile), 6);
 }
 
