@@ -1,4 +1,5 @@
-// A tree of cuts by planes. Above the clusters a cut follows a gap, by two means. Within one it halves.
+// Planes cut the points into clusters, along gaps that two means find. Then members move to nearer clusters,
+// and each cluster is halved a few times.
 #include "codec/order/clustering.hpp"
 
 #include <algorithm>
@@ -13,7 +14,8 @@ namespace {
 
 constexpr Index kSmallestPart = 64;
 constexpr Index kMostUneven = 4;  // each side of a cut has at least one member in so many
-constexpr int kPowerSteps = 4, kMeansSteps = 8;
+constexpr int kPowerSteps = 4, kMeansSteps = 8, kRegroupings = 2;
+constexpr Index kRivals = 16, kSmallestKept = 128;
 
 using Vector = std::vector<float>;
 
@@ -117,35 +119,75 @@ void halve(const Points& points, std::span<Index> members) {
   halve(points, members.subspan(members.size() / 2));
 }
 
+using Cluster = std::vector<Index>;
+
+std::vector<Cluster> cut_down(const Points& points, std::vector<Cluster> clusters, const Threads& threads) {
+  const auto is_too_large = [](const Cluster& members) { return std::ssize(members) > kLargestCluster; };
+  while (std::ranges::any_of(clusters, is_too_large)) {
+    std::vector<Cluster> next(2 * clusters.size());
+    threads(std::ssize(clusters), [&](Index k) {
+      Cluster& members = next[2 * k] = std::move(clusters[k]);
+      if (!is_too_large(members)) return;
+      const Index cut = cut_at_gap(points, members);
+      next[2 * k + 1].assign(members.begin() + cut, members.end());
+      members.resize(cut), members.shrink_to_fit();
+    });
+    std::erase(next, Cluster());
+    clusters = std::move(next);
+  }
+  return clusters;
+}
+
+// One step of Lloyd's: each member joins the nearest centre of those around its own. A cut near the top may
+// have left part of a face among strangers.
+std::vector<Cluster> regroup(const Points& points, const std::vector<Cluster>& clusters,
+                             const Threads& threads) {
+  const Index count = std::ssize(clusters);
+  std::vector<Vector> centres(count, Vector(points.dimension()));
+  Vector halves(count);
+  threads(count, [&](Index k) {
+    for (const Index member : clusters[k]) add(1.f / std::ssize(clusters[k]), points[member], centres[k]);
+    halves[k] = dot(centres[k].data(), centres[k]) / 2;
+  });
+  // Half the square of the distance, less a term that depends only on x.
+  const auto remoteness = [&](const float* x, Index k) { return halves[k] - dot(x, centres[k]); };
+  std::vector<Index> home(points.count());
+  threads(count, [&](Index k) {
+    Line rivals;
+    for (Index other = 0; other < count; ++other) {
+      if (std::ssize(clusters[other]) >= kSmallestKept)
+        rivals.emplace_back(other == k ? -INFINITY : remoteness(centres[k].data(), other), other);
+    }
+    std::ranges::sort(rivals);
+    rivals.resize(std::min(std::ssize(rivals), kRivals));
+    for (const Index member : clusters[k]) {
+      float least = INFINITY;
+      home[member] = k;
+      for (const auto& [unused, other] : rivals) {
+        if (const float own = remoteness(points[member], other); own < least)
+          least = own, home[member] = other;
+      }
+    }
+  });
+  std::vector<Cluster> next(count);
+  for (Index member = 0; member < points.count(); ++member) next[home[member]].push_back(member);
+  std::erase(next, Cluster());
+  return next;
+}
+
 }  // namespace
 
 Order cluster(const Points& points, const Threads& threads) {
-  std::vector<Index> members(points.count()), ends;
-  std::iota(members.begin(), members.end(), 0);
-  std::vector<std::span<Index>> level;
-  if (!members.empty()) level.push_back(members);
-  while (!level.empty()) {
-    std::vector<Index> cuts(level.size());
-    threads(std::ssize(level), [&](Index k) {
-      if (std::ssize(level[k]) > kLargestCluster) {
-        cuts[k] = cut_at_gap(points, level[k]);
-      } else {
-        halve(points, level[k]);
-      }
-    });
-    std::vector<std::span<Index>> next;
-    for (Index k = 0; const std::span<Index> part : level) {
-      if (const Index cut = cuts[k++]; cut > 0) {
-        next.insert(next.end(), {part.first(cut), part.subspan(cut)});
-      } else {
-        ends.push_back(part.data() + part.size() - members.data());
-      }
-    }
-    level = std::move(next);
-  }
-  std::ranges::sort(ends);
-  std::adjacent_difference(ends.begin(), ends.end(), ends.begin());
-  return Order::of(std::move(members), ends).value();
+  std::vector<Cluster> clusters(1, Cluster(points.count()));
+  std::iota(clusters[0].begin(), clusters[0].end(), 0);
+  clusters = cut_down(points, std::move(clusters), threads);
+  for (int step = 0; step < kRegroupings; ++step)
+    clusters = cut_down(points, regroup(points, clusters, threads), threads);
+  threads(std::ssize(clusters), [&](Index k) { halve(points, clusters[k]); });
+  std::vector<Index> members, sizes;
+  for (const Cluster& one : clusters)
+    members.insert(members.end(), one.begin(), one.end()), sizes.push_back(std::ssize(one));
+  return Order::of(std::move(members), sizes).value();
 }
 
 }  // namespace farsolve::codec
