@@ -29,12 +29,13 @@ assert(later.entry_error, 1e-5, 1e-20);
 [~, exact] = farsolve([1, 1; 1, 1 + 1e-8], single([1; 0]));
 assert(exact.entry_error < 1e-15);
 swamped = [1, 2^-60; 1, -2^-60];
-assert(farsolve(swamped, [1; 1], 'scales', [1, 2^60]), [1; 0]);
+assert(farsolve(swamped, [1; 1], 'scales', [1, 2^60], 'entry_error', 0), [1; 0]);
 
 spoiled = A;
 spoiled(5, 7) = NaN;
 refusals = {{ones(n), b}, 'farsolve:singular', 'singular'
             {swamped, [1; 1]}, 'farsolve:singular', 'not determined'
+            {swamped, [1; 1], 'scales', [1, 2^60]}, 'farsolve:singular', 'its stated scales'
             {A, b, 'scales', zeros(n, 1)}, 'farsolve:invalid', 'above zero'
             {spoiled, b}, 'farsolve:invalid', 'NaN at row 4, column 6'
             {A(:, 2:end), b}, 'farsolve:invalid', '90 x 90'

@@ -62,8 +62,9 @@ contains
       if (form == 3) call farsolve_set(job, "entry_error", "0")
       call farsolve_commit(job, [1d0, 1d0])
       call farsolve_result(job, x, info)
-      if (info /= merge(FARSOLVE_SINGULAR, FARSOLVE_OK, form == 1)) error stop "a wrong verdict on scales"
-      if (form > 1 .and. any(x /= [1, 0])) error stop "a wrong x with scales"
+      if (info /= merge(FARSOLVE_SINGULAR, FARSOLVE_OK, form < 3)) error stop "a wrong verdict on scales"
+      if (form < 3 .and. ((index(farsolve_message(), "its stated scales") > 0) .neqv. form == 2)) error stop "no scales"
+      if (form == 3 .and. any(x /= [1, 0])) error stop "a wrong x with scales"
       call farsolve_close(job)
     end do
   end subroutine
