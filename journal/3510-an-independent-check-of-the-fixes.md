@@ -11,7 +11,7 @@ Each rule was tried with other inputs than those that had shown its bug. Files a
 | stand-ins | s, d, c and z beyond a quota: `?getrs` on copies and transposed, `?gecon`, `?getri` | no x without the gate. numpy's `solve` raises `SystemError` there |
 | scales | 32 jobs with overstated sizes | all are refused; 24 used to get an x |
 | rounding | 221 systems, and 34 in five forms each | see below |
-| tables | 73 files | see below |
+| tables | 75 files | see below |
 | models, `unshare` | six histories of processors; 24 `unshare`s over three jobs on full disks | nothing |
 
 **Rounding.** At the first fix, the systems whose x was over a tenth off fell from 46 to 21, and those without a warning from 38 to 4.
