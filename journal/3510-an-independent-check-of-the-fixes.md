@@ -23,5 +23,6 @@ Each rule was tried with other inputs than those that had shown its bug. Files a
 **Tables.** Node numbers in a later column were still solved as loads. Six or more whole numbers that all differ, beside a column with fractions, are now refused in the first sixteen columns.
 Still read in silence: node numbers that repeat in blocks or irregularly, or stand on the last line; a named index of fractions; and a file's only vector as b, even if it is named `x`.
 A line whose label begins with `% ` or `# ` is dropped as a comment. Two lines whose labels are a bare `"` are one record, as RFC 4180 has it, and used to be refused.
+Both are now refused. A doubled mark is a sure comment.
 
 **Tests that became weaker.** Floating bodies in three decimals, with half their rows or less rounded, or cut before a change of units, had to be refused and now need only a warning. One cut boundary-element body is an expected failure.

@@ -20,7 +20,11 @@ bool Records::next() {
                 !begins_with_missing_value(record_);
   for (Quotes quotes;
        (quotes = split_into_cells(record_, delimiter_, cells_)) != Quotes::closed && !is_comment_;) {
-    if (quotes == Quotes::stray || text_.at_end() || text_.line() - line_ >= kMostLines)
+    // Two ditto marks would otherwise hide the line between them in one cell.
+    const std::size_t last = record_.rfind('"');
+    const bool is_ditto = record_.find('\n') == record_.npos && last + 1 < record_.size() &&
+                          record_[last + 1] == delimiter_ && (last == 0 || record_[last - 1] == delimiter_);
+    if (quotes == Quotes::stray || is_ditto || text_.at_end() || text_.line() - line_ >= kMostLines)
       refuse(file_, "has a quote on line {} that is not closed at the end of its cell; close or remove it",
              line_);
     record_ += '\n';

@@ -136,8 +136,7 @@ class Reading {
     if (labelled_comment_ > 0) {
       refuse(
           *file_,
-          "has a comment or a label on line {}; put a space after the mark of a comment, or quotes around a "
-          "label",
+          "has a comment or a label on line {}; double the mark of a comment, or put quotes around a label",
           labelled_comment_);
     }
     std::vector<std::string_view> cells;
@@ -173,7 +172,7 @@ class Reading {
 
   void check_no_row_is_empty_or_a_total() const {
     if (total_line_ > 0)
-      refuse(*file_, "ends in a total on line {}; put # and a space before it, or if it is data, rename it",
+      refuse(*file_, "ends in a total on line {}; put ## before it, or if it is data, rename it",
              total_line_);
     if (!has_gap_) return;
     refuse(*file_, "has only empty cells on line {}; write 0 in them, or {}", empty_row_,
@@ -291,14 +290,15 @@ class Reading {
     skipped_.push_back({line_, std::string(line), lacks_numbers || begins_with_numbers});
   }
 
-  // As in "#4 bar,2.5", where the first column holds labels.
+  // As in "#4 bar,2.5" or "% load,80", where the first column holds labels.
   void note_comment(std::string_view line, std::vector<std::string_view> cells) {
     if (labelled_comment_ > 0 || !columns_ || columns_->first == 1) return;
-    const std::string_view after_mark = line.substr(line.find_first_of("#%!") + 1);
+    const std::size_t mark = line.find_first_of("#%!");
+    const std::string_view after_mark = line.substr(mark + 1);
+    if (after_mark.starts_with(line[mark]) || (delimiter_.sign == ' ' && after_mark.starts_with(' '))) return;
     keep_chosen(cells);
     const auto is_number = [&](std::string_view cell) { return parse_cell(cell, decimal_.sign).has_value(); };
-    if (!after_mark.starts_with(' ') && !cells.empty() && std::ranges::all_of(cells, is_number))
-      labelled_comment_ = line_;
+    if (!cells.empty() && std::ranges::all_of(cells, is_number)) labelled_comment_ = line_;
   }
 
   void keep_chosen(std::vector<std::string_view>& cells) const {

@@ -164,7 +164,12 @@ TEST(Tables, NoLineOfAListIsPassedOverIfItMayBeData) {
   EXPECT_EQ(read("mode;f\na;2,5\nb;4,25\n", "columns=2", Wanted::parameters), "2.5; 4.25");
   EXPECT_THAT(read("first 2.5\n4.5\n", "", Wanted::parameters), HasSubstr("skip=1"));
   EXPECT_THAT(read("#4 bar,2.5\nsway,6.5\n", "columns=2", Wanted::parameters), HasSubstr("label on line 1"));
-  EXPECT_EQ(read("Dam 2,\nmode,f\n# bar,2.5\nsway,6.5\n", "columns=2", Wanted::parameters), "6.5");
+  EXPECT_EQ(read("Dam 2,\nmode,f\n## bar,2.5\nsway,6.5\n", "columns=2", Wanted::parameters), "6.5");
+  for (const std::string label : {"# of bolts", "% load", "! sway"})
+    EXPECT_THAT(read("mode,f\n" + label + ",2.5\nsway,6.5\n", "columns=2", Wanted::parameters),
+                HasSubstr("label on line 2"));
+  EXPECT_THAT(read("sway,1.5\n\",2.5\n\",3.5\n", "columns=2", Wanted::parameters),
+              HasSubstr("quote on line 2"));
 }
 
 TEST(Tables, TheHeadingsOfPandasAreDataInNoRoleOrOrder) {
