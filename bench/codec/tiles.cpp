@@ -6,7 +6,7 @@
 #include "codec/order/ordering.hpp"
 #include "ratios/matrices.hpp"
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   using namespace farsolve;
   std::string name, path;
   Index n = 250'000, count = 64;
@@ -32,4 +32,7 @@ int main(int argc, char** argv) {
     file.write(reinterpret_cast<const char*>(numbers.data()), shape.raw_bytes());
   }
   return file.flush() ? 0 : 1;
+} catch (const farsolve::Failure& failure) {
+  fmt::print(stderr, "{}\n", failure.what());
+  return 1;
 }

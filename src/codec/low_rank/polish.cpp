@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "codec/low_rank/sample.hpp"
 #include "core/vectorize.hpp"
 
 namespace farsolve::codec {
@@ -11,6 +10,7 @@ namespace {
 // An error of more than 2^this times the noise would drag the fit away from all the other entries.
 constexpr int kOutlierExponent = 12;
 constexpr double kRidge = 1e-10;
+constexpr Index kNoiseRows = 13;  // one in so many tells the noise
 
 Tile padded_tile(Shape shape, Scratch<double>& room) {
   const Index stride = round_up(shape.row_numbers(), kRun) + 8;
@@ -51,7 +51,7 @@ void transpose(ConstTile from, Tile to) {
 // The mean log₂ of some errors that are not zero.
 double noise_of(ConstTile errors) {
   double sum = 0, count = 1e-9;
-  for (Index i = 0; i < errors.shape.rows; i += 7) {
+  for (Index i = 0; i < errors.shape.rows; i += kNoiseRows) {
     for (Index j = i % 5; j < errors.shape.row_numbers(); j += 5) {
       if (errors[i][j] != 0) sum += rough_log2(std::abs(errors[i][j]) + 0x1p-4), ++count;
     }
@@ -84,41 +84,17 @@ void substitute(const Kernels& kernels, ConstTile c, Tile x) {
 
 }  // namespace
 
-void Polisher::multiply(Operand a, Operand b, const auto& take) {
-  const Index depth = a.cols, padded = round_up(b.cols, kRun);
-  double *const u = packed_a_.reserve(depth * kPanelRows), *const v = packed_b_.reserve(depth * padded);
-  double* const panel = panel_.reserve(kPanelRows * padded);
-  for (Index first = 0; first < padded; first += kRun) {
-    const Index count = std::min(kRun, b.cols - first);
-    for (Index t = 0; t < depth; ++t) {
-      double* const run = v + first * depth + t * kRun;
-      const double* const from = b.data + t * b.row_stride + first * b.col_stride;
-      for (Index j = 0; j < count; ++j) run[j] = from[j * b.col_stride];
-      std::fill(run + count, run + kRun, 0);
-    }
-  }
-  for (Index first = 0; first < a.rows; first += kPanelRows) {
-    const Index rows = std::min(kPanelRows, a.rows - first);
-    for (Index r = 0; r < rows; ++r) {
-      for (Index t = 0; t < depth; ++t)
-        u[t * kPanelRows + r] = a.data[(first + r) * a.row_stride + t * a.col_stride];
-    }
-    kernels_.multiply(depth, u, v, padded, panel);
-    for (Index r = 0; r < rows; ++r) take(first + r, panel + r * padded);
-  }
-}
-
 void Polisher::polish(ConstTile tile, Approximation& approximation) {
   Factors& factors = approximation.factors;
   const double unit = two_to(std::int64_t(approximation.noise));
   const Tile residual = residual_of(tile, approximation);
   const double noise_before = noise_of(residual);
-  refit(residual, factors.right, unit, factors.left);
-  const Tile transposed = padded_tile({tile.shape.cols, tile.shape.rows, tile.shape.parts}, transposed_);
-  (tile.shape.parts == 1 ? transpose<1> : transpose<2>)(residual, transposed);
-  refit(transposed, factors.left, unit, factors.right);
+  refit(residual, 1, factors.right, unit, factors.left);
+  const Tile turned = padded_tile({tile.shape.cols, tile.shape.rows, tile.shape.parts}, transposed_);
+  (tile.shape.parts == 1 ? transpose<1> : transpose<2>)(residual, turned);
+  refit(turned, kNoiseRows, factors.left, unit, factors.right);
   // Finer steps cost bits in the factors, so they follow only half the way.
-  approximation.noise += std::clamp(noise_of(transposed) - noise_before, -4.0, 0.0) / 2;
+  approximation.noise += std::clamp(noise_of(turned) - noise_before, -4.0, 0.0) / 2;
 }
 
 // Without the scales, and in units of the noise.
@@ -138,8 +114,9 @@ Tile Polisher::residual_of(ConstTile tile, const Approximation& approximation) {
 }
 
 // Fits each row of the residual by the fixed vectors, and moves the fit from there to their partners. A
-// complex vector v counts as two real ones, v and i·v.
-void Polisher::refit(Tile residual, const std::vector<double>& fixed, double unit,
+// complex vector v counts as two real ones, v and i·v. Only one row in `every` of the residual is brought up
+// to date.
+void Polisher::refit(Tile residual, Index every, const std::vector<double>& fixed, double unit,
                      std::vector<double>& corrected) {
   const Index parts = residual.shape.parts, rows = residual.shape.rows, count = residual.shape.row_numbers();
   const Index depth = std::ssize(fixed) / count * parts;
@@ -150,19 +127,13 @@ void Polisher::refit(Tile residual, const std::vector<double>& fixed, double uni
     for (Index j = 0; parts == 2 && j < count; j += 2)
       basis[t + 1][j] = -basis[t][j + 1], basis[t + 1][j + 1] = basis[t][j];
   }
-  const auto operand = [](ConstTile x) {
-    return Operand{x.data, x.shape.rows, x.shape.row_numbers(), x.stride, 1};
-  };
-  const auto into = [](Tile x) {
-    return [x](Index i, const double* row) { std::copy_n(row, round_up(x.shape.cols, kRun), x[i]); };
-  };
-
-  multiply(operand(basis), operand(basis).transposed(), into(gram));
+  products_.multiply(basis, transposed(basis), gram);
   if (!cholesky(gram)) return;
-  multiply(operand(basis), operand(residual).transposed(), into(weights));
+  products_.multiply(basis, transposed(residual), weights);
   substitute(kernels_, gram, weights);
-  multiply(operand(weights).transposed(), operand(basis),
-           [&](Index i, const double* fit) { add_multiple(fit, -1, count, residual[i]); });
+  const Index kept_rows = ceil_div(rows, every);
+  products_.subtract({weights.data, kept_rows, depth, every, weights.stride}, basis,
+                     {residual.data, {kept_rows, count}, every * residual.stride});
   for (Index t = 0; t < depth; ++t) {
     for (Index i = 0; i < rows; ++i)
       corrected[(t / parts * rows + i) * parts + t % parts] += unit * weights[t][i];

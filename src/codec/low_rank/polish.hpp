@@ -2,6 +2,7 @@
 
 #include "codec/low_rank/cross_approximation.hpp"
 #include "codec/low_rank/prediction.hpp"
+#include "codec/low_rank/products.hpp"
 
 namespace farsolve::codec {
 
@@ -11,28 +12,20 @@ namespace farsolve::codec {
 //   U += R·Vᴴ·(V·Vᴴ)⁻¹,  and then with the new R,  V += (Uᴴ·U)⁻¹·Uᴴ·R
 class Polisher {
  public:
-  explicit Polisher(const Kernels& kernels) : kernels_(kernels), prediction_(kernels) {}
+  explicit Polisher(const Kernels& kernels) : kernels_(kernels), prediction_(kernels), products_(kernels) {}
 
   // It also lowers the noise.
   void polish(ConstTile tile, Approximation& approximation);
 
  private:
   Tile residual_of(ConstTile tile, const Approximation& approximation);
-  void refit(Tile residual, const std::vector<double>& fixed, double unit, std::vector<double>& corrected);
-
-  // A real matrix with any strides.
-  struct Operand {
-    const double* data;
-    Index rows, cols, row_stride, col_stride;
-
-    Operand transposed() const { return {data, cols, rows, col_stride, row_stride}; }
-  };
-  // Calls take(i, row i of a·b), whose rows are padded to whole runs.
-  void multiply(Operand a, Operand b, const auto& take);
+  void refit(Tile residual, Index every, const std::vector<double>& fixed, double unit,
+             std::vector<double>& corrected);
 
   const Kernels& kernels_;
   Prediction prediction_;
-  Scratch<double> residual_, transposed_, basis_, gram_, weights_, packed_a_, packed_b_, panel_;
+  Products products_;
+  Scratch<double> residual_, transposed_, basis_, gram_, weights_;
 };
 
 }  // namespace farsolve::codec
