@@ -99,7 +99,10 @@ bool Encoder::write_quarters(ConstTile tile, const Approximation& whole) {
     const ConstTile quarter = tile.block(piece.row, piece.col, piece.shape.rows, piece.shape.cols);
     cost += quarters.emplace_back(quarter, approximator_.approximate(quarter)).second.cost / 4;
   }
-  if (cost >= std::min(whole.cost, kHopelessBits)) return false;
+  // Small pieces take longer, and have more headers, which the cost leaves out.
+  const double least_gain =
+      (effort_ == Effort::polished ? 64.0 : 256.0) / double(std::min(tile.shape.rows, tile.shape.cols));
+  if (cost + least_gain >= std::min(whole.cost, kHopelessBits)) return false;
   append(factors_, Node::quarters);
   for (auto& [quarter, approximation] : quarters) write_node(quarter, std::move(approximation));
   return true;

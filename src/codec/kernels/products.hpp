@@ -27,33 +27,37 @@ FARSOLVE_TARGET void multiply(Index depth, const double* u, const double* v, Ind
   }
 }
 
-// The largest terms go first, so that rounding errors shrink with what is left.
-template <Index kParts, Index kVectors>
-FARSOLVE_INLINE void subtract_patch(Index rank, const double* weights, const double* basis, Index stride,
+// A few terms at once, each read from end to end, which the processor fetches ahead.
+template <Index kParts, Index kTerms>
+FARSOLVE_INLINE void subtract_terms(const double* weights, const double* basis, Index stride, Index padded,
                                     double* x) {
-  Vector rest[kVectors], signs;
+  Vector real[kTerms], imaginary[kTerms], signs;
   for (Index lane = 0; lane < kLanes; ++lane) signs[lane] = lane % 2 == 0 ? 1 : -1;
 #pragma GCC unroll 8
-  for (Index c = 0; c < kVectors; ++c) rest[c] = load<Vector>(x + c * kLanes);
-  for (Index l = 0; l < rank; ++l) {
+  for (Index l = 0; l < kTerms; ++l)
+    real[l] = everywhere(-weights[l * kParts]), imaginary[l] = signs * weights[(l + 1) * kParts - 1];
+  for (Index j = 0; j < padded; j += kLanes) {
+    Vector rest = load<Vector>(x + j);
 #pragma GCC unroll 8
-    for (Index c = 0; c < kVectors; ++c) {
-      const Vector term = load<Vector>(basis + l * stride + c * kLanes);
-      rest[c] = fused(everywhere(-weights[l * kParts]), term, rest[c]);
-      if constexpr (kParts == 2) rest[c] = fused(signs * weights[2 * l + 1], swap_pairs(term), rest[c]);
+    for (Index l = 0; l < kTerms; ++l) {
+      const Vector term = load<Vector>(basis + l * stride + j);
+      rest = fused(real[l], term, rest);
+      if constexpr (kParts == 2) rest = fused(imaginary[l], swap_pairs(term), rest);
     }
+    store(x + j, rest);
   }
-#pragma GCC unroll 8
-  for (Index c = 0; c < kVectors; ++c) store(x + c * kLanes, rest[c]);
 }
 
+// The largest terms go first, so that rounding errors shrink with what is left.
 template <Index kParts>
 FARSOLVE_TARGET void subtract_all(Index rank, const double* weights, const double* basis, Index stride,
                                   Index padded, double* x) {
-  Index j = 0;
-  for (; j + 8 * kLanes <= padded; j += 8 * kLanes)
-    subtract_patch<kParts, 8>(rank, weights, basis + j, stride, x + j);
-  if (j < padded) subtract_patch<kParts, 4>(rank, weights, basis + j, stride, x + j);
+  constexpr Index kTerms = 4;
+  Index l = 0;
+  for (; l + kTerms <= rank; l += kTerms)
+    subtract_terms<kParts, kTerms>(weights + l * kParts, basis + l * stride, stride, padded, x);
+  for (; l < rank; ++l)
+    subtract_terms<kParts, 1>(weights + l * kParts, basis + l * stride, stride, padded, x);
 }
 
 void subtract(Index rank, Index parts, const double* weights, const double* basis, Index stride, Index padded,
