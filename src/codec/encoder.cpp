@@ -14,11 +14,10 @@ constexpr double kHopelessBits = 60;
 constexpr Index kUnbeatableBits = 3;
 
 // Near the diagonal, a tile's quarters may have far lower ranks than it has.
-bool may_gain_by_quarters(const Approximation& whole, Effort effort) {
+bool may_gain_by_quarters(const Approximation& whole) {
   const Shape shape = whole.factors.shape;
   return std::min(shape.rows, shape.cols) >= 2 * kSmallestQuarter &&
-         (whole.factor_bits > 16 || whole.factors.rank > 150 ||
-          whole.residual_bits > (effort == Effort::polished ? 20 : 42));
+         (whole.factor_bits > 16 || whole.factors.rank > 150 || whole.residual_bits > 24);
 }
 
 // Complex factors predict both parts to the same error, which is too coarse for a part that is much the
@@ -92,7 +91,7 @@ bool Encoder::write_apart(ConstTile tile, double cost_together) {
 }
 
 bool Encoder::write_quarters(ConstTile tile, const Approximation& whole) {
-  if (!may_gain_by_quarters(whole, effort_)) return false;
+  if (!may_gain_by_quarters(whole)) return false;
   std::vector<std::pair<ConstTile, Approximation>> quarters;
   double cost = 0;
   for (const Piece& piece : Piece{.shape = tile.shape}.quarters()) {
