@@ -30,7 +30,7 @@ On `dam` the factors fell from 4.95 to 4.53 bits. On `helmholtz` they fell from 
 
 **Complex factors.** Five `helmholtz` tiles had complex ranks of 60 to 67 at 10⁻¹⁴, and their real parts ranks of 81 to 111. So coding the parts apart nearly doubles the factors.
 On `valley` the two ways are about equal, and where one part is much the smaller, complex factors predict it too coarsely. So the format has both. The plain encoder parts them at a ratio of 2: `valley` took 30.35 bits, against 30.95 at 4, 31.66 at 16 and 32.52 if never.
-The polished one tries both, which gains 0.85 bits on `valley`, and nothing on `helmholtz` for a seventh more time.
+The polished one tries both, which gains 0.85 bits on `valley`, and nothing on `helmholtz` for a sixth more time.
 
 **Scales from a sample were a trap.** We printed each leaf's estimated and real bits. One `dam` tile was estimated at 4.5 bits of residual and took 42.9. It had rows of rounded zeros, 2⁻⁵⁰ of the others, with a few large entries.
 The eight sampled columns missed those, so the row was scaled up by 2⁵⁰, and a vector's 55 bits all went to it. Reading every entry costs about 0.1 CPU-s per GB, and warms the cache for the columns that follow.
@@ -49,7 +49,7 @@ Capytaine's noise made 647 leaves of 32 tiles, so quarters must now gain enough 
 | no rook's move | 0.1 to 1.0 bits more on five matrices of six |
 | always starting from the sample's worst row | the same time, and 0.16 bits more on `layers` |
 | other rates of learning, for the factors or the columns | within 0.04 bits |
-| steps of the factors a third finer or coarser | within 0.06 bits |
+| steps of the factors half a bit finer or coarser | within 0.06 bits |
 | after polishing, steps that follow the noise all the way | up to 0.14 bits more than half the way |
 | giving up sooner | no time gained that we could measure, and 0.09 bits more on `bridge` |
 | no symbol for a predicted zero | counted, not built: at most 0.05 bits |
