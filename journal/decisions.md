@@ -346,3 +346,5 @@
 - 3430 [An upgrade can be undone until it is finished](3430-an-upgrade-can-be-undone-until-it-is-finished.md)
 - 3503 [Flushed rows go only when they expire, or by their owner's word](3503-flushed-rows-wait-for-nobody-and-go-for-nobody.md)
 - 3505 [One table of a job's stages](3505-one-table-of-a-jobs-stages.md)
+- 3600 [A tile is factors and a residual](3600-a-tile-is-factors-and-a-residual.md)
+- 3601 [A residual that vectors can read](3601-a-residual-that-vectors-can-read.md)
