@@ -146,11 +146,14 @@ def test_one_wrong_clock_among_a_bare_majority_begins_no_pin(new_cluster: NewClu
     back = cluster.workers()[1:4]
     cluster.solve(system)
     cluster.kill(*cluster.workers())
-    if 2 * len(back) > workers:  # or they could found no generation
-        cluster.kill(*cluster.voters())
+    can_found = 2 * len(back) > workers
+    if can_found:
+        cluster.wipe(*cluster.voters())
         cluster.restart(*cluster.voters())
     for worker in back:
         start_with_clock(cluster, worker, hours if worker == back[0] else 0)
+    if can_found:
+        wait_until(lambda: cluster.run("recover", force=True, timeout=20).code == 0, "the recovery")
     for worker in back:
         wait_until_it_serves(cluster, worker)
     for seed, worker in enumerate(reversed(back), 2):

@@ -395,8 +395,6 @@ def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: Ne
         return any(b'/submit"' in line and b'"bob"' in line for log in logs for line in log.splitlines())
 
     (lonely,) = cluster.workers("site1")
-    # The audit log may lose its last half second with that worker.
-    wait_until(lambda: any(map(has_bobs_entry, set(cluster.workers()) - {lonely})), "the entry's copy")
     cluster.cut("site1", keep_clients=True)
     wait_until(lambda: cluster.run("user", "remove", "bob").code != UNAVAILABLE, "the removal")
     wait_until(lambda: not cluster.request("GET", "/v1/health", via=lonely).json["quorum"], "the cut to tell")
@@ -406,6 +404,7 @@ def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: Ne
     cluster.heal()
     answers = wait_until(lambda: {bob.request("GET", "/v1/jobs/model", via=lonely).status} - {503}, "healing")
     assert answers == {401}
+    wait_until(lambda: any(map(has_bobs_entry, set(cluster.workers()) - {lonely})), "the entry's copy")
 
     cluster.wipe(*cluster.voters(), lonely)
     cluster.restart(*cluster.workers())

@@ -54,8 +54,10 @@ class GenerationFaults(OrdinaryFaults):
         time.sleep(self.random.uniform(1, 6))
         self.strike("pause", frozen)
         self.rest(0, 15)
-        self._end_history(self.random.choice(["kill", "wipe"]))
+        self._end_history("kill")
         self.within(60, lambda: self.serves(frozen))
         self.rest(5, 10)
+        if self.chance(0.5):
+            self._end_history("wipe")  # The next founding waits for the frozen.
         self.wake(frozen)
         self.settle()
