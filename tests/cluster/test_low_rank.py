@@ -30,7 +30,9 @@ def eager(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 
 def rungs(job: Json) -> list[tuple[str, str, str]]:
-    return [(each["method"], each["precision"], each["outcome"]) for each in job["attempts"]]
+    """Whether FP32's products are split depends on the processor, and test_precision.py checks that."""
+    return [(each["method"], each["precision"].replace("bf16x3", "fp32"), each["outcome"])
+            for each in job["attempts"]]
 
 
 def only_attempt(job: Json) -> Json:

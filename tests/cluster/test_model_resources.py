@@ -79,8 +79,8 @@ def test_a_sweep_that_hangs_leaves_a_place_for_other_users(new_cluster: NewClust
     ann, bob = cluster.add_user("ann", models=True), cluster.add_user("bob")
     (scratch / "data").write_text("900 spin-midway")
     (scratch / "parameters").write_text("".join(f"{k}\n" for k in range(26)))
-    sweep = ann.start("sweep", model=WAYWARD, data=scratch / "data", parameters=scratch / "parameters",
-                      group="all", output=scratch / "out")
+    sweep = ann.start("sweep", model=WAYWARD, data=scratch / "data", group="all", output=scratch / "out",
+                      parameters=f"{scratch}/parameters:skip=0")
     try:
         def places_taken() -> int:
             jobs = ann.request("GET", "/v1/jobs?group=all").json["jobs"]
