@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -16,8 +17,9 @@ namespace farsolve::numeric {
 namespace {
 
 constexpr int kFewestDigits = 4, kMostDigits = 15;
+constexpr int kSurelyShort = 12;  // one number in a thousand is, by chance
 constexpr int kBitsOfSingle = 24, kBitsThatFillASingle = 20;
-constexpr std::size_t kManyNumbers = 16, kEnoughForAFactor = 4096;
+constexpr std::size_t kManyNumbers = 16, kTooManyToType = 64, kLongLine = 8, kEnoughForAFactor = 4096;
 constexpr std::array kStarts{0., 0.29, 0.53, 0.83};
 
 // A number, as the shortest text that gives it back.
@@ -30,6 +32,8 @@ struct Number {
     last_place = std::atoi(end + 1) - digits + 1;
   }
   int bits() const { return 53 - std::countr_zero(std::bit_cast<std::uint64_t>(magnitude) | 1ull << 52); }
+  // A whole number, or one that was halved a few times.
+  bool is_dyadic() const { return last_place >= 0 || std::fmod(std::scalbn(magnitude, -last_place), 1) == 0; }
 
   double magnitude;
   int digits, last_digit;
@@ -63,13 +67,16 @@ std::vector<double> some_magnitudes(const Numbers& numbers) {
 }
 
 // The short decimal that it is but for a few roundings of float64, or else itself.
-double without_noise(double number) {
+double without_noise(double number, double noise = 2 * kEpsilon) {
   char text[32];
   double decimal = number;
   std::from_chars(text, std::to_chars(text, std::end(text), number, std::chars_format::scientific, 11).ptr,
                   decimal);
-  return std::abs(decimal - number) <= 8 * kEpsilon * number ? decimal : number;
+  return std::abs(decimal - number) <= 4 * noise * number ? decimal : number;
 }
+
+// Such are what exact arithmetic makes of typed numbers.
+bool is_nearly_short(const Number& one) { return without_noise(one.magnitude) != one.magnitude; }
 
 // So many that are not zero, from each of four places. Or all, if they are no more.
 std::vector<double> stretches_of(std::span<const double> values, std::size_t length) {
@@ -103,8 +110,9 @@ bool may_be_a_print(const Numbers& numbers, int digits, int zeros) {
   return digits <= kMostDigits && (std::ranges::any_of(numbers, is_fraction) || has_two(numbers, is_padded));
 }
 
-// A few short whole numbers often end in one zero.
-double error_as_print(const Numbers& numbers, int digits) {
+// A few short whole numbers often end in one zero. Halves and quarters count as whole.
+double error_as_print(Numbers numbers, int digits) {
+  std::erase_if(numbers, [](const Number& one) { return one.last_place < 0 && one.is_dyadic(); });
   return may_be_a_print(numbers, digits, digits < 6 ? 2 : 1) ? error_of(digits) : 0;
 }
 
@@ -131,11 +139,14 @@ std::pair<int, std::size_t> commonest(const Numbers& numbers, int Number::*field
 struct Print {
   double error = 0;
   bool has_fixed_decimals = false;
+
+  double error_if_floating() const { return has_fixed_decimals ? 0 : error; }
 };
 
 // That three in four come from. Nine in ten numbers of a print need its last digit, so its format is the
-// commonest length or last place.
-Print print_of_most(const Numbers& numbers) {
+// commonest length or last place. One that counts as exact has three digits, or ends in zeros.
+Print print_of_most(const Numbers& numbers, bool counts_as_exact = false) {
+  if (numbers.empty()) return {};
   const auto by_digits = commonest(numbers, &Number::digits),
              by_place = commonest(numbers, &Number::last_place);
   const bool is_fixed = by_place.second >= by_digits.second;
@@ -148,32 +159,61 @@ Print print_of_most(const Numbers& numbers) {
   std::ranges::partition_copy(numbers, std::back_inserter(fitting), std::back_inserter(others),
                               [&](const Number& one) { return zeros_of(one) >= 0; });
   if (fitting.size() < 3 * others.size()) return {};
-  // Such are what exact arithmetic makes of typed numbers.
-  const auto is_nearly_short = [](const Number& one) {
-    return without_noise(one.magnitude) != one.magnitude;
-  };
   if (2 * std::ranges::count_if(others, is_nearly_short) > std::ssize(others)) return {};
   const int digits = std::ranges::max(fitting, {}, &Number::digits).digits;
   const auto fills_it = [&](const Number& one) { return zeros_of(one) == 0; };
-  if (digits < kFewestDigits || error_as_print(fitting, digits) == 0 ||
-      magnitudes_of(fitting, kEnoughForAFactor, fills_it).size() < kManyNumbers)
-    return {};
+  const bool is_print = counts_as_exact ? digits >= kFewestDigits - 1 && (!is_fixed || by_place.first > 0)
+                                        : digits >= kFewestDigits && error_as_print(fitting, digits) > 0;
+  const std::size_t different = magnitudes_of(fitting, kEnoughForAFactor, fills_it).size();
+  if (!is_print || different < (counts_as_exact ? kTooManyToType : kManyNumbers)) return {};
   double sum = 0;
   for (const Number& number : fitting) sum += number.magnitude;
   return {is_fixed ? std::pow(10., by_place.first) * double(fitting.size()) / sum : error_of(digits),
           is_fixed};
 }
 
-// That of a print before a change of units. Fixed decimals do not count: exact values on a grid are multiples
-// of one number too.
-double error_behind_a_factor(const Numbers& numbers) {
+// By which they may have been multiplied since a print, or zero. The power keeps them from being whole.
+double factor_since_a_print(std::span<const double> magnitudes, double noise = kEpsilon) {
+  const double factor = 1e12 * common_factor(magnitudes, noise);
+  return std::isnormal(factor) ? factor : 0;
+}
+
+// Before a change of units. With fixed decimals, it may be none: exact values on a grid are multiples of one
+// number too.
+Print print_behind_a_factor(const Numbers& numbers, double noise = kEpsilon) {
   std::vector<double> earlier = some_magnitudes(numbers);
-  const double factor = 1e12 * common_factor(earlier);  // the power keeps them from being whole
-  if (!std::isnormal(factor)) return 0;
-  for (double& number : earlier) number = without_noise(number / factor);
-  const Numbers restored = numbers_in(earlier);
-  const Print print = restored.empty() ? Print() : print_of_most(restored);
-  return print.has_fixed_decimals ? 0 : print.error;
+  const double factor = factor_since_a_print(earlier, noise);
+  if (factor == 0) return {};
+  for (double& number : earlier) number = without_noise(number / factor, std::max(noise, 2 * kEpsilon));
+  return print_of_most(numbers_in(earlier));
+}
+
+bool is_surely_short(const Number& one) { return one.digits <= kSurelyShort || one.bits() <= kBitsOfSingle; }
+
+// An entry's unit is the larger of those that fixed and floating decimals would give it, or a float32's.
+SumRounding rounding_of_sum(Numbers line) {
+  const std::size_t all = line.size();
+  std::erase_if(line, std::not_fn(is_surely_short));
+  if (!has_two(line, is_surely_short) || 3 * line.size() < all) return {};
+  const auto is_decimal = [](const Number& one) { return one.digits <= kSurelyShort; };
+  const bool are_decimals = 10 * std::ranges::count_if(line, is_decimal) >= 9 * std::ssize(line);
+  // A few of the long ones are that short by chance.
+  const std::size_t strays = std::min(all - line.size(), line.size() / 8);
+  std::ranges::sort(line, std::greater(), &Number::digits);
+  const int digits = line[strays].digits;
+  std::ranges::sort(line, {}, &Number::last_place);
+  const int place = line.size() < kLongLine ? std::min(0, line[strays].last_place) : line[strays].last_place;
+  SumRounding sum{
+      .may_be_typed =
+          place <= 0 && !has_two(line, [](const Number& one) { return one.digits >= kFewestDigits; }),
+      .is_whole = are_decimals && std::ranges::all_of(line, &Number::is_dyadic)};
+  if (sum.is_whole && place <= 0 && digits <= kFewestDigits) return {};
+  for (const Number& one : line) {
+    const int own = place < 0 && one.digits + 1 >= digits ? one.last_place + one.digits - digits : place;
+    const double unit = are_decimals ? std::pow(10., std::max(place, own)) : kSingleError * one.magnitude;
+    sum.most += unit, sum.typical = std::hypot(sum.typical, unit / std::sqrt(12.));
+  }
+  return sum;
 }
 
 // Most are as far from the one before, as that is from the one before. Their signs may alternate, as in the
@@ -185,6 +225,33 @@ bool form_a_ramp(const Numbers& loads) {
     even += own != before && std::abs(own - 2 * before + loads[k - 2].magnitude) < 1e-14 * own;
   }
   return 4 * even >= 3 * (std::max<std::size_t>(loads.size(), 3) - 2);
+}
+
+// On an even grid, its fifth differences vanish.
+bool follow_a_polynomial(std::span<const double> loads) {
+  constexpr std::array kWeights{1., -5., 10., -10., 5., -1.};
+  std::size_t all = 0, vanishing = 0;
+  for (; loads.size() >= kWeights.size(); loads = loads.subspan(1), ++all) {
+    double sum = 0, terms = 0;
+    for (std::size_t k = 0; k < kWeights.size(); ++k)
+      sum += kWeights[k] * loads[k], terms += std::abs(kWeights[k] * loads[k]);
+    vanishing += std::abs(sum) <= 1e-14 * terms;
+  }
+  return 3 * vanishing > all;
+}
+
+// Of loads that changed units since, and may then have been printed in full.
+double error_behind_a_factor(const Numbers& loads, std::span<const double> sample) {
+  for (const double noise : {kEpsilon, kNoiseOfText}) {
+    const Print print = print_behind_a_factor(loads, noise);
+    // Typed numbers have a common factor too, as have whole ones and those on a grid.
+    if (print.has_fixed_decimals &&
+        (print.error > error_of(kFewestDigits) || std::ranges::all_of(loads, &Number::is_dyadic) ||
+         follow_a_polynomial(sample)))
+      break;
+    if (print.error > 0) return print.error;
+  }
+  return 0;
 }
 
 // The longer they are, the fewer it takes. But the last digits of float64 are zeros by chance.
@@ -209,9 +276,14 @@ bool looks_rounded(std::span<const double> values) {
   const auto counts = [&](const Number& one) {
     return is_short(one) && (one.last_place < 0 || one.magnitude >= 1e4);
   };
-  return magnitudes_of(numbers, numbers.size(), counts).size() >
-             magnitudes_of(numbers, numbers.size(), is_long).size() ||
-         share_of_singles(numbers) > 0 || error_behind_a_factor(numbers) > 0;
+  const auto counts_surely = [&](const Number& one) { return counts(one) && is_surely_short(one); };
+  const auto different = [&](const auto& which) {
+    return magnitudes_of(numbers, numbers.size(), which).size();
+  };
+  return different(counts) > different(is_long) ||
+         different(counts_surely) >= std::max(kManyNumbers, different(is_long) / 3) ||
+         share_of_singles(numbers) > 0 ||
+         (different(is_long) > 0 && print_behind_a_factor(numbers).error > 0);
 }
 
 MatrixRounding rounding_of_entries(std::span<const double> entries) {
@@ -222,26 +294,65 @@ MatrixRounding rounding_of_entries(std::span<const double> entries) {
     return has_two(numbers, [least](const Number& one) { return one.digits >= least; });
   };
   const int possible = has_two_of(kFewestDigits - 1) && may_be_a_print(numbers, digits, 1) ? digits : 0;
-  if (!has_two_of(kFewestDigits)) return {.possible_digits = possible};
+  MatrixRounding rounding{.possible_digits = possible, .has_short_ones = looks_rounded(entries)};
+  if (digits <= kSurelyShort) rounding.of_exact_print = print_of_most(numbers, true).error;
+  if (!has_two_of(kFewestDigits)) return rounding;
   const double singles = share_of_singles(numbers);
-  return {std::max(error_as_print(numbers, digits), singles == 1 ? kSingleError : 0),
-          std::max({print_of_most(numbers).error, error_behind_a_factor(numbers),
-                    singles >= 0.75 ? kSingleError : 0}),
-          possible};
+  rounding.of_all = std::max(error_as_print(numbers, digits), singles == 1 ? kSingleError : 0);
+  rounding.of_most =
+      std::max({print_of_most(numbers).error, print_behind_a_factor(numbers).error_if_floating(),
+                singles > 0.6 ? kSingleError : 0});
+  return rounding;
+}
+
+std::vector<SumRounding> rounding_of_sums(std::span<const double> entries, std::int64_t lines) {
+  const Numbers all = numbers_in(stretches_of(entries, kEnoughForAFactor));
+  const bool are_short = 2 * std::ranges::count_if(all, is_surely_short) > std::ssize(all);
+  const double found = are_short ? 0 : factor_since_a_print(some_magnitudes(all));
+  const double factor = found > 0 ? found : 1;
+  std::vector<SumRounding> sums;
+  for (const std::size_t length = entries.size() / lines; !entries.empty();
+       entries = entries.subspan(length)) {
+    std::vector<double> earlier;
+    for (const double entry : entries.first(length)) {
+      if (std::isnormal(entry)) earlier.push_back(without_noise(std::abs(entry) / factor));
+    }
+    SumRounding& sum = sums.emplace_back(rounding_of_sum(numbers_in(earlier)));
+    sum.most *= factor, sum.typical *= factor;
+  }
+  return sums;
+}
+
+double rounding_between(double one, double other) {
+  if (!std::isnormal(one) || !std::isnormal(other)) return 0;
+  const auto [shorter, longer] = std::ranges::minmax({Number(one), Number(other)}, {}, &Number::digits);
+  const double apart = std::abs(one - other);
+  const bool is_print = shorter.digits < longer.digits && shorter.digits <= kSurelyShort - 2 &&
+                        apart < std::pow(10., shorter.last_place);
+  return is_print && apart > 1e-12 * longer.magnitude ? error_of(std::max(shorter.digits, kFewestDigits)) : 0;
 }
 
 double rounding_of_loads(std::span<const double> values) {
   constexpr std::size_t kLength = 128;
-  const Numbers loads = numbers_in(stretches_of(values, kLength));
+  const std::vector<double> sample = stretches_of(values, kLength);
+  const Numbers loads = numbers_in(sample);
   if (loads.empty() || form_a_ramp(loads)) return 0;
-  const double as_singles = share_of_singles(loads) > 0 ? kSingleError : 0;
+  double error = share_of_singles(loads) > 0 ? kSingleError : 0;
   for (int digits = kFewestDigits - 1; digits <= kMostDigits; ++digits) {
     const auto is_longer = [&](const Number& one) { return one.digits > digits; };
-    if (10 * std::ranges::count_if(loads, is_longer) <= std::ssize(loads) && look_computed(loads, digits) &&
-        !look_computed(loads, digits + 1))
-      return std::max(as_singles, std::min(error_as_print(loads, digits), error_of(kFewestDigits)));
+    if (10 * std::ranges::count_if(loads, is_longer) > std::ssize(loads) || !look_computed(loads, digits) ||
+        look_computed(loads, digits + 1))
+      continue;
+    error = std::max(error, std::min(error_as_print(loads, digits), error_of(kFewestDigits)));
+    if (digits <= kSurelyShort) return std::max(error, print_behind_a_factor(loads).error_if_floating());
+    break;
   }
-  return std::max(as_singles, error_behind_a_factor(loads));
+  Numbers shorter, longer;
+  for (const Number& one : loads) (one.digits > kSurelyShort ? longer : shorter).push_back(one);
+  if (shorter.size() >= longer.size() &&
+      2 * std::ranges::count_if(longer, is_nearly_short) < std::ssize(longer) && !follow_a_polynomial(sample))
+    error = std::max(error, print_of_most(shorter).error);
+  return std::max(error, error_behind_a_factor(loads, sample));
 }
 
 }  // namespace farsolve::numeric

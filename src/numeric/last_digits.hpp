@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
+#include <vector>
 
 // What numbers show of their rounding, in whatever form they came. Each figure is a relative error, and zero
 // if they show none. None depends on anything but the numbers and their order.
@@ -20,11 +22,27 @@ struct MatrixRounding {
   double of_most = 0;
   // Of the print that they could be, even if they count as exact; or zero.
   int possible_digits = 0;
+  // The same for a print that counts as exact, if they are too many to have been typed: three digits with a
+  // floating point, or whole numbers that all end in zeros.
+  double of_exact_print = 0;
+  bool has_short_ones = false;
 };
 MatrixRounding rounding_of_entries(std::span<const double> entries);
 
+// What the last digits of a line's short entries can have added to its sum, in its own units.
+struct SumRounding {
+  double most = 0, typical = 0;
+  bool may_be_typed = false;  // at most one has four digits or more, and they are not padded
+  bool is_whole = false;
+};
+// Of so many lines, one after the other. All may have changed units since, by one factor.
+std::vector<SumRounding> rounding_of_sums(std::span<const double> entries, std::int64_t lines);
+
+// The error of the print that makes one of the other, if there is one.
+double rounding_between(double one, double other);
+
 // As `of_all`. But loads are often typed, so they must also look computed: they differ, and are not a ramp,
-// or halves and quarters. And one in ten may be longer.
+// or halves and quarters. And some may be longer.
 double rounding_of_loads(std::span<const double> loads);
 
 }  // namespace farsolve::numeric

@@ -135,7 +135,7 @@ def test_a_rounding_that_only_the_numbers_show_does_not_hold_a_floating_body(
     a = np.random.default_rng(3).uniform(-1, 0, (N, N))
     for support in N, 0:
         a += np.diag(support - a.sum(axis=1))
-        np.savetxt(scratch / "A.csv", a / N, "%.4f", ",")
+        np.savetxt(scratch / "A.csv", a / N, "%.3f", ",")
         np.save(scratch / "single.npy", (a / N).astype("f4").astype("f8"))
         np.save(scratch / "four-decimals.npy", (a / N).round(4))
         np.save(system.b, a @ np.arange(N) / N)

@@ -161,9 +161,9 @@ class Search {
       candidates.push_back({&batch[k].trial(), batch[k].best().errors, system_.rhs_of(columns[k])});
     }
     if (solved()) judge_each_by_its_errors(candidates);
+    if (solved()) answer_.digits_needed = digits_needed<E>(tools_, inverse_, candidates, batch);
     if (solved() && first) judge_rounded_body(weakest());
     if (solved() && system_.entry_errors.scrutiny != Scrutiny::none) judge_faint_lines(first);
-    if (solved()) answer_.digits_needed = digits_needed<E>(tools_, inverse_, candidates, batch);
     if (solved()) deliver(columns, candidates);
     for (const Candidate<E>& candidate : candidates) {
       if (solved() && candidate.errors.size >= kSuspectSize) warn_of_huge_x(candidate);
@@ -260,7 +260,8 @@ class Search {
   }
 
   void judge_rounded_body(Candidate<E> weakest) {
-    const double rounding = rounding_that_holds_a_body(tools_, look_, inverse_, weakest);
+    const int digits = rhs_.empty() ? digits_for(answer_.condition_estimate) : answer_.digits_needed;
+    const double rounding = rounding_that_holds_a_body(tools_, look_, inverse_, weakest, digits);
     if (rounding == 0) return;
     const std::string finding = fmt::format(
         "x is not determined: the entries seem to have been rounded, by {:.0e} of their size, and that may "

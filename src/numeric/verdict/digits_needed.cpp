@@ -9,12 +9,6 @@ constexpr int kAllDigits = 17;
 constexpr int kPlainlySolved = 10;
 constexpr double kOverOneRow = 2;  // another may feel g more than the one that is picked
 
-// A print with d digits has errors of 5·10⁻ᵈ.
-int digits_for(double magnification) {
-  return int(
-      std::clamp<double>(std::ceil(std::log10(5 * worst(1., magnification) / kUndetermined)), 0, kAllDigits));
-}
-
 // ‖y‖∞, or that of the other part of a complex right-hand side if it is more.
 template <Entry E>
 double size_of(std::span<const Candidate<E>> candidates, Index k) {
@@ -52,6 +46,12 @@ std::vector<double> felt_most(const RemoteSystem<E>& system, const Matrix<double
 }
 
 }  // namespace
+
+// A print with d digits has errors of 5·10⁻ᵈ.
+int digits_for(double magnification) {
+  return int(
+      std::clamp<double>(std::ceil(std::log10(5 * worst(1., magnification) / kUndetermined)), 0, kAllDigits));
+}
 
 template <Entry E>
 int digits_needed(const Tools<E>& tools, const InverseNorms& inverse,

@@ -7,6 +7,9 @@ namespace farsolve::numeric {
 // Much software keeps no more, and may leave no trace of that.
 inline constexpr int kUsualDigits = 7;
 
+// That keep a change under a tenth, if it is so many times the error.
+int digits_for(double magnification);
+
 // With so many digits in each entry of A and b, rounding cannot change x by a tenth. Each unknown is weighed
 // by its effect on the equations, so the figure is the same in any units.
 // It is a bound from the norms, which may be far too high. Where that would cause a warning, two solves

@@ -6,12 +6,15 @@
 // Errors that do not show in every entry count for one question: are they all that holds a floating body?
 namespace farsolve::numeric {
 
-// Returns their relative size if so, and else zero. There are two signs of that:
+// Returns their relative size if so, and else zero. There are three signs of that:
 // - Most entries are short, and their rounding can change the `weakest` motion by its own size.
-// - Every row nearly sums to zero, as a free body's do, and what is left is noise of either sign.
-// It takes no solve and no pass unless the look shows one of them.
+// - The rows or the columns nearly sum to zero, as a free body's do, and what is left is noise or the
+//   rounding of their own digits (see line_sums.hpp).
+// - Entries differ from their mirror images by noise or by a print, which can change that motion as much.
+// The last two take two passes, which fetch a few lines. Those are spent only if the look shows short numbers
+// or noise, or if x needs so many digits that it would get a warning.
 template <Entry E>
 double rounding_that_holds_a_body(const Tools<E>& tools, const Look<E>& look, const InverseNorms& inverse,
-                                  Candidate<E> weakest);
+                                  Candidate<E> weakest, int digits_needed);
 
 }  // namespace farsolve::numeric

@@ -33,6 +33,11 @@ TEST(DigitsOfEntries, ShowNothingIfTheyAreAllThereOrWholeOrFewOrOneIsTyped) {
   EXPECT_EQ(of_all(printed("{:.18e}", computed)), 0);
   EXPECT_EQ(of_all(printed("{}", [](int k) { return 12345. * k; })), 0);
   EXPECT_EQ(of_all({1234, 4321, 1e20}), 0);
+  for (const double power : {2, 4, 1024}) {
+    const MatrixRounding halved =
+        rounding_of_entries(printed("{}", [&](int k) { return std::trunc(3000 * std::sin(k)) / power; }));
+    EXPECT_EQ(halved.of_all + halved.of_most, 0) << power;
+  }
   EXPECT_EQ(of_all({1, 715, 5005, 11440, 24310, 48620}), 0);  // of Pascal's triangle
   EXPECT_EQ(of_all({-12340, 24680, 49360}), 0);
   EXPECT_EQ(of_all(printed("{:.3f}", computed)), 0);

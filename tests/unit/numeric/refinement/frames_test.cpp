@@ -154,6 +154,40 @@ TEST(ShortNumbers, ThatCountAsExactDoNotDecideABeamInSilence) {
   }
 }
 
+TEST(AFewExactRows, DoNotHideTheRoundingOfABeamOfEqualMembersOnAPin) {
+  for (const char* form : {"{:.4e}", "{:.7e}"}) {
+    const auto draw = [&](Seed seed) {
+      const Problem exact =
+          regular_beam(5 + 4 * Index(seed % 9), 0.7 + std::sin(double(seed)) / 5, 1.75e7, false);
+      const Problem beam = saved_as(form, held_at(exact, {}, false));
+      for (Index i = 5; i < beam.n; i += 12) {
+        for (Index j = 0; j < beam.n; ++j) beam.a(i, j) = exact.a(i, j);
+      }
+      return held_at(beam, {0}, false);
+    };
+    EXPECT_EQ(count_of_others(false, form, draw), 0) << form;
+  }
+}
+
+TEST(ShortNumbers, OfThreeDigitsDoNotDecideACantileverOfManyUnevenMembers) {
+  const auto draw = [](Seed seed) {
+    return saved_as("{:.2e}", held_at(steel(false, 30 + order_for(seed) / 2, seed), {0, 1, 2}, false));
+  };
+  EXPECT_EQ(count_of_others(false, "a cantilever in three digits", draw), 0);
+}
+
+TEST(NumbersWithAllTheirDigits, DoNotHoldAFrameOnAPinByTheirNoise) {
+  for (const bool is_held : {false, true}) {
+    const auto draw = [&](Seed seed) {
+      const Problem ladder = steel(true, 8 + 2 * Index(seed % 12), seed);
+      return with_noise(
+          held_at(ladder, is_held ? std::vector<Index>{0, 1, 3, 4} : std::vector<Index>{0, 1}, false), 1e-8,
+          seed);
+    };
+    EXPECT_EQ(count_of_others(is_held, "a ladder with noise", draw), 0) << is_held;
+  }
+}
+
 // The first bends as easily as it slides. The second's numbers are multiples of 0.02.
 TEST(ShortNumbers, DoNotHoldAFrameThatHidesItsSlide) {
   for (const auto& [seed, form] : {std::pair<Seed, const char*>{1087, "{:.5e}"}, {1058, "{:.8e}"}}) {

@@ -1,6 +1,5 @@
 // Floating bodies that only the errors of their numbers hold, and sound systems that look like them.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/unit/numeric/refinement/short_numbers.hpp"
 
@@ -67,9 +66,6 @@ const std::pair<const char*, Draw> kFloating[] = {
     {"a body's transpose",
      [](Seed seed) { return turned_over(Problem("unsupported-balanced", order_for(seed), seed)); }}};
 
-// Cut digits hold the others so firmly that a few of them would do.
-const std::span kOfSpringsAndBars = std::span(kFloating).first(4);
-
 TEST(CutNumbers, DoNotHoldAFloatingBody) {
   const std::pair<const char*, Change> cuts[] = {
       {"cut to 4 decimals", to_decimals(4, std::trunc)},
@@ -84,8 +80,11 @@ TEST(CutNumbers, DoNotHoldAFloatingBody) {
       expect_all(false, fmt::format("{}, {}", body, how),
                  [draw = draw, cut = cut](Seed seed) { return changed(draw(seed), cut); });
   }
-  expect_no_silence("a net, cut to integers", [](Seed seed) {
+  expect_all(false, "a net, cut to integers", [](Seed seed) {
     return changed(network(order_for(seed), 8, seed), [](double x) { return std::trunc(1e6 * x); });
+  });
+  expect_all(false, "a truss, cut to millions", [](Seed seed) {
+    return changed(truss(order_for(seed) / 2, seed), [](double x) { return 1e6 * std::trunc(21 * x); });
   });
 }
 
@@ -116,78 +115,82 @@ TEST(ExactNumbers, OfABodyWhoseRowsAreDividedByNearlyEqualAreasAreSolved) {
   });
 }
 
-const std::pair<const char*, Change> kRoundings[] = {{"single", through_single},
-                                                     {"cut", to_decimals(5, std::trunc)}};
+TEST(MixedNumbers, ShowTheirRoundingBesideManyRowsWithTrueSums) {
+  constexpr Seed kSeed = 91001;
+  const Problem body("unsupported-balanced", order_for(kSeed), kSeed);
+  EXPECT_NE(verdict_on(changed(body, through_single, [](Index i, Index) { return i % 2 == 1; }), kSeed),
+            Verdict::solved);
+}
 
-TEST(AFewExactRows, DoNotHideTheRoundingThatHoldsABody) {
+TEST(MixedNumbers, DoNotHoldAFloatingBody) {
   const std::pair<const char*, std::function<bool(Index, Index)>> choices[] = {
       {"all but one row", [](Index i, Index) { return i != 0; }},
       {"all but every tenth row", [](Index i, Index) { return i % 10 != 0; }},
-      {"all but a patch", [](Index i, Index j) { return i >= 5 && j >= 5; }}};
+      {"every other row", [](Index i, Index) { return i % 2 == 1; }},
+      {"all but a patch", [](Index i, Index j) { return i >= 5 && j >= 5; }},
+      {"all but the diagonal", [](Index i, Index j) { return i != j; }}};
+  const std::pair<const char*, Change> forms[] = {{"single", through_single},
+                                                  {"cut", to_decimals(5, std::trunc)}};
   for (const auto& body : kFloating) {
     for (const auto& choice : choices) {
-      for (const auto& form : kRoundings) {
+      for (const auto& form : forms) {
         expect_all(false, fmt::format("{}, {} {}", body.first, choice.first, form.first),
                    [&](Seed seed) { return changed(body.second(seed), form.second, choice.second); });
       }
     }
+    expect_all(false, fmt::format("{}, in two formats", body.first), [&](Seed seed) {
+      return changed(changed(body.second(seed), to_decimals(9)), to_decimals(4),
+                     [](Index i, Index) { return i % 3 == 1; });
+    });
   }
-}
-
-TEST(AFewRoundedEntries, DoNotHoldABodyInSilence) {
-  const std::pair<const char*, std::function<bool(Index, Index)>> choices[] = {
-      {"every other row", [](Index i, Index) { return i % 2 == 1; }},
-      {"one row", [](Index i, Index) { return i == 17; }},
-      {"one column", [](Index, Index j) { return j == 17; }},
-      {"all but the diagonal", [](Index i, Index j) { return i != j; }}};
-  for (const auto& body : kOfSpringsAndBars) {
-    for (const auto& choice : choices) {
-      for (const auto& form : kRoundings) {
-        expect_no_silence(fmt::format("{}, {} {}", body.first, choice.first, form.first),
-                          [&](Seed seed) { return changed(body.second(seed), form.second, choice.second); });
-      }
+  for (const Index reach : {3, 1000}) {
+    for (const bool is_row : {true, false}) {
+      expect_all(false, fmt::format("springs to {}, one {} rounded", reach, is_row ? "row" : "column"),
+                 [&](Seed seed) {
+                   return changed(network(order_for(seed), reach, seed), forms[seed / 2 % 2].second,
+                                  [&](Index i, Index j) { return (is_row ? i : j) == 17; });
+                 });
     }
   }
 }
 
 TEST(NumbersWithAllTheirDigits, DoNotHoldAFloatingBodyByTheirNoise) {
   for (const auto& body : kFloating) {
-    const auto noisy = [&](Seed seed) { return with_noise(body.second(seed), 1e-7, seed); };
-    // Not all of a boundary-element body's rows sum to zero.
-    std::string_view(body.first).starts_with("a body") ? expect_no_silence(body.first, noisy)
-                                                       : expect_all(false, body.first, noisy);
+    expect_all(false, fmt::format("{}, with noise", body.first),
+               [&](Seed seed) { return with_noise(body.second(seed), 1e-7, seed); });
     expect_all(false, fmt::format("{}, single in other units", body.first), [&](Seed seed) {
       return changed(body.second(seed), [](double x) { return through_single(x) / 9.81; });
+    });
+    expect_all(false, fmt::format("{}, cut and in thousands", body.first), [&](Seed seed) {
+      return changed(changed(body.second(seed), to_decimals(6, std::trunc)),
+                     [](double x) { return x * 1e-3; });
     });
   }
 }
 
-TEST(CutNumbers, InOtherUnitsDoNotHoldAFloatingBodyInSilence) {
+TEST(NumbersWithAllTheirDigits, DoNotHoldABodyBesideAHeldOneByTheirNoise) {
+  expect_all(false, "one of two bodies, with noise", [](Seed seed) {
+    const Problem body("unsupported-balanced", order_for(seed), seed);
+    return with_noise(side_by_side(Problem("dominant", 100, seed), body), 1e-7, seed);
+  });
+}
+
+TEST(CutNumbers, DoNotHoldAFloatingBodyInOtherUnits) {
   const std::pair<const char*, Change> cuts[] = {{"cut to 6 decimals", to_decimals(6, std::trunc)},
                                                  {"rounded down", to_decimals(7, std::floor)},
                                                  {"cut to 6 digits", cut_to_digits(6)}};
-  for (const auto& body : kOfSpringsAndBars) {
+  for (const auto& body : kFloating) {
     for (const auto& cut : cuts) {
       for (const bool is_held : {false, true}) {
-        const auto draw = [&](Seed seed) {
-          const Problem problem = body.second(seed);
-          for (Index i = 0; is_held && i < problem.n; ++i) problem.a(i, i) *= 1.01;
-          return changed(problem, [&](double x) { return cut.second(x) / 9.81; });
-        };
-        const std::string name =
-            fmt::format("{}, {} in other units, held: {}", body.first, cut.first, is_held);
-        is_held ? expect_all(true, name, draw) : expect_no_silence(name, draw);
+        expect_all(is_held, fmt::format("{}, {} in other units, held: {}", body.first, cut.first, is_held),
+                   [&](Seed seed) {
+                     const Problem problem = body.second(seed);
+                     for (Index i = 0; is_held && i < problem.n; ++i) problem.a(i, i) *= 1.01;
+                     return changed(problem, [&](double x) { return cut.second(x) / 9.81; });
+                   });
       }
     }
   }
-}
-
-// Its numbers are multiples of one, and its rows' sums have one sign, like those of a body on springs on a
-// grid.
-TEST(CutNumbers, IsExpectedToFailToShowInABoundaryElementBodyInOtherUnits) {
-  const Problem body = changed(kFloating[4].second(4), to_decimals(6, std::trunc));
-  const Answer<double> answer = answer_to(changed(body, [](double x) { return x / 9.81; }), 4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer.reason + answer.warning, ""), "warning");
 }
 
 TEST(NumbersWithAllTheirDigits, OnAnEvenGridAreSolved) {
@@ -214,8 +217,8 @@ TEST(NumbersWithAllTheirDigits, DoNotKeepABodyFromTurningWhoseSupportsWereElimin
       for (Index i = 0; i < 2 * pins; ++i) body.a(i, i) = 1;
       return body;
     };
-    const auto noisy = [&](Seed seed) { return with_noise(pinned(seed), 1e-8, seed); };
-    pins > 1 ? expect_all(true, "a held truss with noise", noisy) : expect_no_silence("one on a pin", noisy);
+    expect_all(pins > 1, fmt::format("a truss on {} pins, with noise", pins),
+               [&](Seed seed) { return with_noise(pinned(seed), 1e-8, seed); });
     expect_all(pins > 1, fmt::format("a truss on {} pins, single in other units", pins), [&](Seed seed) {
       return changed(pinned(seed), [](double x) { return through_single(x) / 9.81; });
     });

@@ -19,7 +19,8 @@ TEST(LastDigits, NoneOfALargeMatrixsExactPartsLooksRounded) {
 }
 
 TEST(RoundedNumbers, DoNotHoldAFloatingBody) {
-  for (const char* form : {"single", "single as text", "{:.11e}", "{:g}", "{:.3e}", "{:.8f}", "{:.4f}"}) {
+  for (const char* form :
+       {"single", "single as text", "{:.11e}", "{:g}", "{:.3e}", "{:.8f}", "{:.4f}", "{:.3f}", "{:.2e}"}) {
     const auto body = [&](std::uint64_t seed) {
       return saved_as(form, Problem("unsupported-balanced", order_for(seed), seed));
     };
@@ -41,14 +42,6 @@ TEST(RoundedNumbers, DoNotHoldAFloatingBody) {
           0)
           << form << reach;
     }
-  }
-}
-
-TEST(RoundedNumbers, OfThreeDigitsCountAsExactButDoNotHoldABodyInSilence) {
-  for (const char* form : {"{:.3f}", "{:.2e}"}) {
-    expect_no_silence(form, [&](std::uint64_t seed) {
-      return saved_as(form, Problem("unsupported-balanced", order_for(seed), seed));
-    });
   }
 }
 

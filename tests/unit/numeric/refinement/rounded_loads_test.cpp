@@ -83,7 +83,7 @@ Problem aimed(const char* family, std::uint64_t seed) {
 }
 
 TEST(RoundedNumbers, OfLoadsInOtherUnitsAreRefusedOnlyIfTheyDecideX) {
-  for (const char* form : {"single", "{:.5e}"}) {
+  for (const char* form : {"single", "{:.5e}", "{:.6f}"}) {
     for (const double factor : {1000., 1e-3, 9.81}) {
       for (const bool is_sound : {false, true}) {
         const auto draw = [&](std::uint64_t seed) {
@@ -171,11 +171,7 @@ TEST(RoundedNumbers, OfAMatrixThatHidesItsFloat32AreRefusedOnlyIfTheyDecideX) {
         return problem;
       };
       const std::string name = fmt::format("a float32 matrix {}, sound: {}", disguise.name(), is_sound);
-      if (is_sound || disguise.rows_per_exact_one > 4) {
-        EXPECT_EQ(count_of_others(is_sound, name, draw), 0) << name;
-      } else {
-        expect_no_silence(name, draw);
-      }
+      EXPECT_EQ(count_of_others(is_sound, name, draw), 0) << name;
     }
   }
 }
@@ -225,11 +221,7 @@ TEST(RoundedNumbers, OfLoadsThatHideTheirDigitsAreRefusedOnlyIfTheyDecideX) {
         };
         const std::string name =
             fmt::format("loads {}, single: {}, sound: {}", disguise.name(), is_single, is_sound);
-        if (is_sound || is_single) {
-          EXPECT_EQ(count_of_others(is_sound, name, draw), 0) << name;
-        } else {
-          expect_no_silence(name, draw);
-        }
+        EXPECT_EQ(count_of_others(is_sound, name, draw), 0) << name;
       }
     }
   }
@@ -311,7 +303,7 @@ TEST(ExactNumbers, OfAStiffBeamThatFillAFloat32AreSolved) {
   EXPECT_EQ(verdict_on(beam, 1), Verdict::solved);
 }
 
-// The first two have the bits of exact systems.
+// Both have the bits of exact systems.
 TEST(RoundedNumbers, ThatLeaveNoTraceDoNotDecideXInSilence) {
   expect_no_silence("whole loads", [](std::uint64_t seed) {
     return with_loads_as("{:.0f}", with_loads_times(1e6, aimed("condition-1e12", seed)));
@@ -320,9 +312,6 @@ TEST(RoundedNumbers, ThatLeaveNoTraceDoNotDecideXInSilence) {
     const Problem problem = aimed("condition-1e12", seed);
     for (double& entry : problem.stored.buffer().as<double>()) entry = 9.81 * float(entry);
     return saved_as("{:.11e}", problem);
-  });
-  expect_no_silence("fixed decimals in other units", [](std::uint64_t seed) {
-    return with_loads_times(9.81, with_loads_as("{:.6f}", aimed("condition-1e12", seed)));
   });
 }
 
