@@ -25,3 +25,5 @@ A cluster that an earlier release started has no list. It is trusted as it was b
 `RetentionPolicy.ARebuiltEtcd*` lost every voter's disk and two workers, and expected no operator. It tests what is believed during a founding, so its voters now keep their databases.
 
 **Cost.** Up to 64 numbers in a charter, and one more in a root.
+
+**The simulation's operator** no longer acts after the voters have gone back to copies, so that campaign again needs none. One seed of it then waited for good, because the simulated copies did not name their cluster, as a real charter does.

@@ -202,6 +202,13 @@ void SimulatedEtcd::start_anew(Snapshot seed, control::Forebears forebears) {
   ++cluster_;
   forebears_ = std::move(forebears);
   if (seats_.empty()) return;
+  if (forebears_ == control::Forebears{control::kUnnamedForebears}) {
+    // A copy's charter would name them. Its keys do too, unless it is of the first cluster.
+    const auto said = entries(control::KeyRange::only(control::kForebearsKey));
+    const control::ClusterId origin = said.empty() ? 1 : std::stoull(said.front().value);
+    forebears_ = said.empty() ? control::Forebears() : control::forebears_in(said.front(), origin);
+    forebears_.push_back(origin);
+  }
   pb::etcd::Txn note;
   pb::etcd::Put& put = *note.add_if_held()->mutable_put();
   put.set_key(control::kForebearsKey), put.set_value(control::encode_forebears(cluster_, forebears_));

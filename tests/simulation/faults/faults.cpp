@@ -296,7 +296,6 @@ void Faults::rewind_voters() {
   for (Node* node : nodes) node->lose_power();
   cluster_.etcd().roll_back(std::move(old));
   side_by_side([&] { keep_down(nodes, false); }, [&] { restart_voters(); });
-  give_up_the_lost_if_all_are_needed();  // the copy may be from before the first founding
 }
 
 // One after another, or so quickly that they lose their quorum. That can come in the middle of a founding.
