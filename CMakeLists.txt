@@ -68,6 +68,7 @@ add_layer(src/node FOLDERS jobs pieces room saving ingest worker http api/docume
 include(cmake/embed.cmake)
 add_layer(src/client FOLDERS rows formats http . upload sweep held USES examples tls pacing nlohmann_json::nlohmann_json
           ALSO src/hdf5)  # for the protocol that it speaks with that program
+add_layer(src/here USES job client)
 add_layer(lab USES client)
 
 # A program of its own, which farsolve runs.
@@ -76,7 +77,7 @@ add_folders(farsolve-hdf5 src/hdf5 USES core PkgConfig::hdf5)
 add_dependencies(client farsolve-hdf5)
 
 add_executable(farsolve)
-add_folders(farsolve src/cli USES node client lab CLI11::CLI11)
+add_folders(farsolve src/cli USES node client here lab CLI11::CLI11)
 require_all_sources_in_layers()
 
 if(NOT SANITIZE)

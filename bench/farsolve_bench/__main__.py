@@ -14,7 +14,7 @@ from . import (answer, burst, compare, crowd, dashboard, day, formats, gallery, 
                upload)
 from . import bad_links
 from . import patches, predicted_day
-from . import computed, held
+from . import computed, held, here
 from . import stand_ins
 from .case import ROOT, Case
 from .disturbances import KINDS
@@ -104,6 +104,13 @@ def add_single_jobs(commands: Commands) -> None:
     later.add_argument("--ways", nargs="+", default=["lu_solve", "scipy"], choices=held.WAYS)
     later.add_argument("--steps", type=int, default=10, help="dependent solves, after the first")
     later.add_argument("--loads", type=int, default=1000, help="unit loads in one call")
+
+    desk = command(commands, "here", "solve --here, beside LAPACK; it needs no cluster and no root",
+                   lambda parser: parser.add_argument("systems", nargs="+", metavar="EXAMPLE:N"),
+                   lambda asked: here.benchmark(asked.systems, asked.repeats, asked.generated, asked.scratch))
+    desk.add_argument("--repeats", type=int, default=1, help="each has a fresh matrix")
+    desk.add_argument("--generated", action="store_true", help="with no file, and so without LAPACK")
+    desk.add_argument("--scratch", type=Path, help="where the matrices go; default $TMPDIR")
 
     sent = command(commands, "computed", "CPU-seconds as a model, beside hmat-oss", repeated_job_options,
                    lambda asked: computed.benchmark(Case.of(asked), asked.repeats, asked.hmat, asked.alone))

@@ -1,7 +1,7 @@
 """Gives the package libfarsolve.so, farsolve-hdf5, and those of their libraries that a machine may lack.
 
 They are built from the checkout around this folder, or taken from the build or installation that
-$FARSOLVE_PREFIX names.
+$FARSOLVE_PREFIX names. If that has the farsolve command, the package gets it too, for here=True.
 """
 
 import os
@@ -21,6 +21,7 @@ except ImportError:  # before setuptools 70.1
 HERE = Path(__file__).resolve().parent
 CHECKOUT = HERE.parent.parent
 CARRIED = ["lib/libfarsolve.so", "bin/farsolve-hdf5"]
+COMMAND = "bin/farsolve"
 # These must match the rest of the process, and OpenSSL must get the machine's updates.
 THE_MACHINES_OWN = re.compile(r"lib(c|m|dl|rt|pthread|resolv|mvec|stdc\+\+|gcc_s|ssl|crypto|z)\.so")
 MEMORY_PER_COMPILER = 1 << 30
@@ -63,6 +64,12 @@ class BuildWithLibrary(build_py):  # type: ignore[misc]
             shutil.copy(prefix / name, package / name)
             for library, path in libraries_of(prefix / name).items():
                 shutil.copy(path, package / "lib" / library)
+        if (prefix / COMMAND).exists():
+            subprocess.run(["strip", "-o", package / COMMAND, prefix / COMMAND], check=True)
+            (package / "lib/programs").mkdir()
+            for library, path in libraries_of(prefix / COMMAND).items():
+                if not (package / "lib" / library).exists():  # apart, so that no caller gets our BLAS
+                    shutil.copy(path, package / "lib/programs" / library)
 
 
 class WithBinaries(Distribution):  # type: ignore[misc]

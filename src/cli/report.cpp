@@ -72,10 +72,30 @@ std::string matrix_summary(const Json& job) {
                      matrix.at("pinned") ? "" : ", if there is room");
 }
 
-std::string answer_report(const Json& job) {
-  const Json& seconds = job.at("seconds");
-  const auto took = [&](const char* key) { return format_duration(number_in(seconds, key)); };
-  const auto sent = [&](const char* key) { return format_bytes(number_in(job.at("wan_bytes"), key)); };
+std::string system_summary(const Json& job) {
+  const auto if_complex = [&](const char* key) { return text(job, key) == "complex128" ? "complex " : ""; };
+  return fmt::format("{}{}n = {}, {} {}right-hand side{}", transposition_of(job), if_complex("matrix_dtype"),
+                     text(job, "n"), text(job, "rhs_count"), if_complex("dtype"),
+                     job.at("rhs_count") == 1 ? "" : "s");
+}
+
+std::string solve_time(const Json& job) {
+  const auto took = [&](const char* key) { return format_duration(number_in(job.at("seconds"), key)); };
+  return fmt::format("solve {} (load {}, factor {}, refine {})", took("solve"), took("load"), took("factor"),
+                     took("refine"));
+}
+
+std::string attempts_report(const Json& job) {
+  std::string report;
+  for (const Json& attempt : job.at("attempts")) {
+    const std::string detail = text(attempt, "detail");
+    report += line("attempt",
+                   attempt_summary(attempt, detail != text(job, "reason") && detail != text(job, "warning")));
+  }
+  return report;
+}
+
+std::string accuracy_report(const Json& job) {
   return line("backward error", fmt::format("{} normwise, {} componentwise", measure(job, "backward_error"),
                                             measure(job, "componentwise_error"))) +
          line("forward error", job.value("forward_error_estimate", Json()) == 0
@@ -85,10 +105,16 @@ std::string answer_report(const Json& job) {
               ? line("entries need", job.at("digits_needed").dump() + " digits")
               : "") +
          line("condition", measure(job, "condition_estimate") + " after scaling") +
-         line("growth", measure(job, "growth")) + line("factors", factors_summary(job)) +
+         line("growth", measure(job, "growth")) + line("factors", factors_summary(job));
+}
+
+std::string answer_report(const Json& job) {
+  const Json& seconds = job.at("seconds");
+  const auto took = [&](const char* key) { return format_duration(number_in(seconds, key)); };
+  const auto sent = [&](const char* key) { return format_bytes(number_in(job.at("wan_bytes"), key)); };
+  return accuracy_report(job) +
          line("time",
-              fmt::format("upload {}, queued {}, solve {} (load {}, factor {}, refine {})", took("upload"),
-                          took("queued"), took("solve"), took("load"), took("factor"), took("refine"))) +
+              fmt::format("upload {}, queued {}, {}", took("upload"), took("queued"), solve_time(job))) +
          line("in all", fmt::format("answered after {}, {}", took("answered"),
                                     seconds.value("acknowledged", Json()).is_number()
                                         ? "acknowledged after " + took("acknowledged")
@@ -170,17 +196,13 @@ std::string attempt_summary(const Json& attempt, bool with_detail) {
 std::string job_report(const Json& job) {
   const std::string state = job.at("state");
   const auto sites = job.at("stored_at_sites").get<std::vector<std::string>>();
-  const auto if_complex = [&](const char* key) { return text(job, key) == "complex128" ? "complex " : ""; };
   std::string report =
       fmt::format("job {}: {}\n", text(job, "id"), state) + line("label", text(job, "label")) +
       line("group", job.value("group", "")) + line("reason", text(job, "reason")) +
       line("starts", expected_start(job)) + line("user", text(job, "user")) +
       line("shared with",
            fmt::format("{}", fmt::join(job.at("shared_with").get<std::vector<std::string>>(), ", "))) +
-      line("WARNING", text(job, "warning")) +
-      line("system", fmt::format("{}{}n = {}, {} {}right-hand side{}", transposition_of(job),
-                                 if_complex("matrix_dtype"), text(job, "n"), text(job, "rhs_count"),
-                                 if_complex("dtype"), job.at("rhs_count") == 1 ? "" : "s")) +
+      line("WARNING", text(job, "warning")) + line("system", system_summary(job)) +
       line("stored at",
            fmt::format("{}{}", fmt::join(sites, ", "),
                        sites.empty() || job.value("acknowledged", true) ? "" : " (not acknowledged)")) +
@@ -188,13 +210,24 @@ std::string job_report(const Json& job) {
   if (state == "uploading" || state == "running" || state == "paused")
     report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);
-  for (const Json& attempt : job.at("attempts")) {
-    const std::string detail = text(attempt, "detail");
-    report += line("attempt",
-                   attempt_summary(attempt, detail != text(job, "reason") && detail != text(job, "warning")));
-  }
+  report += attempts_report(job);
   for (const Json& recovery : job.at("recoveries")) report += line("recovery", recovery_summary(recovery));
   return report;
+}
+
+std::string here_report(const Json& outcome) {
+  const Json& here = outcome.at("here");
+  std::string report =
+      text(outcome, "state") + " here\n" + line("label", text(outcome, "label")) +
+      line("reason", text(outcome, "reason")) + line("WARNING", text(outcome, "warning")) +
+      line("system", system_summary(outcome)) +
+      line("computed on", fmt::format("this machine, {}, with {} core{}; there is no job", text(here, "host"),
+                                      text(here, "cores"), here.at("cores") == 1 ? "" : "s"));
+  if (outcome.at("state") == "solved") {
+    report += accuracy_report(outcome) + line("time", solve_time(outcome)) +
+              line("result sha256", text(outcome, "result_sha256"));
+  }
+  return report + attempts_report(outcome);
 }
 
 std::string job_log_report(const Json& story) {

@@ -16,6 +16,8 @@ double number_in(const client::Json& document, const char* key);
 
 std::string attempt_summary(const client::Json& attempt, bool with_detail);
 std::string job_report(const client::Json& job);
+// Of a solve in this process.
+std::string here_report(const client::Json& outcome);
 std::string job_log_report(const client::Json& story);
 std::string job_list_report(const client::Json& jobs);
 std::string cluster_report(const client::Json& cluster);

@@ -8,6 +8,7 @@
 #include "cli/rhs_shares.hpp"
 #include "cli/session.hpp"
 #include "cli/share.hpp"
+#include "cli/solve_here.hpp"
 #include "cli/submit_options.hpp"
 #include "client/jobs.hpp"
 #include "client/rows/generated_rows.hpp"
@@ -63,6 +64,7 @@ void submit(Invocation& invocation, const Options& options) {
 }
 
 void solve(Invocation& invocation, const Options& options) {
+  const bool is_here = is_solved_here(invocation, options);
   const Input input(options);
   client::ArrayWriter output(options.output);  // now, to refuse a bad path before the upload
   finish_with(output.file());
@@ -82,6 +84,7 @@ void solve(Invocation& invocation, const Options& options) {
       misuse(fmt::format("{} holds the patch; write x to a file of its own", options.output));
   }
   if (input.b) output.expect_x(input.b->rows(), input.b->cols());
+  if (is_here) return solve_here(invocation, options, *input.a, *input.b, output);
   const auto cluster = connect(invocation);
   const Json queued = acknowledge(*cluster, options, input.a.get(), input.b.get(), input.model.get());
   // Once the job is acknowledged or has ended, no outage is a reason to give up.
@@ -323,6 +326,9 @@ void add_submit_commands(CLI::App& app, Invocation& invocation) {
 
   CLI::App& solving = add("solve", "Submit a system, wait for it and write x", solve);
   add_input_options(solving, *options);
+  solving.add_flag("--here", options->here,
+                   "Solve in this process, with no cluster and no job, and save nothing but x. That is the "
+                   "default if FARSOLVE_CONFIG is not set");
   solving
       .add_option(
           "-o,--output", options->output,

@@ -27,6 +27,7 @@ struct SubmitOptions {
   bool conjugate = false;
   std::string group;
   bool only_factors = false;
+  bool here = false;
 
   std::optional<std::string> model;
   std::string data;

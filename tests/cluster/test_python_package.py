@@ -60,6 +60,9 @@ def test_a_wheel_carries_the_library_the_program_and_what_they_need(scratch: Pat
         copy_sources(scratch / "source") / "clients/python", FARSOLVE_PREFIX=str(ROOT / "build"))
     [wheel] = scratch.glob("farsolve-*-py3-none-linux_*.whl")
     package = install_and_solve(wheel, scratch)
+    here = SOLVE.format(", here=True")
+    alone = run(scratch / "venv/bin/python", "-I", "-c", here, PATH="", FARSOLVE_CONFIG="")
+    assert alone.stdout == "[1. 2.]\n"
     needed = run("ldd", package / "lib/libfarsolve.so", package / "bin/farsolve-hdf5").stdout
     foreign = {name for name, path in re.findall(r"lib(\S+)\.so\S* => (.*)", needed) if "venv" not in path}
     assert "c" in foreign and foreign <= {"c", "m", "resolv", "stdc++", "gcc_s", "ssl", "crypto", "z"}

@@ -18,6 +18,7 @@ from .deadline import Deadline
 from .errors import IdTaken, InvalidInput, concerning
 from .factors import Factors, factor, hold
 from .group import Group
+from .here import solve as solve_here
 from .inputs import Matrix, Numbers, open_columns, open_loads, open_matrix
 from .job import (Job, Method, Precision, acknowledge, check_none_is_empty, job_of, job_options,
                   warn_the_caller)
@@ -246,7 +247,7 @@ def solve(a: Matrix | Model, b: Numbers | None = None, *,
           precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
           conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
           keep: str | None = None, label: str = "", group: str = "", timeout: float | None = None,
-          progress: bool | None = None) -> Array:
+          progress: bool | None = None, here: bool = False) -> Array:
     """Solves Ax = b on the cluster, and returns the verified x.
 
     Parameters
@@ -278,6 +279,9 @@ def solve(a: Matrix | Model, b: Numbers | None = None, *,
         Seconds, for the whole call. Neither it nor Ctrl-C cancels the job.
     progress : bool, optional
         By default a bar shows in terminals and notebooks.
+    here : bool, optional
+        Solves on this machine's cores, with no cluster, no job and no bar. The gate and the verdict are the
+        same. It takes no model, id, keep or group.
 
     Returns
     -------
@@ -297,6 +301,16 @@ def solve(a: Matrix | Model, b: Numbers | None = None, *,
     LinAlgWarning
         If few of x's digits can be trusted.
     """
+    if here:
+        if isinstance(a, Model) or b is None or id is not None or keep or group:
+            raise InvalidInput("here=True makes no job: it needs A and b, and takes no id, keep or group")
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label,
+                              group)
+        with ExitStack() as open_files:
+            system = _open_system(a, b, scales, options, open_files)
+            if 0 in (shape := system["b"].shape or ()):
+                return _empty_answer(system["A"], system["b"], shape, Deadline(timeout))
+            return solve_here(system, options, timeout)
     with Client(progress=progress) as client:
         return client.solve(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
                             transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,

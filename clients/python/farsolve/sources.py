@@ -30,7 +30,7 @@ class Source:
     def serve(self, first_row: int, rows: int, cols: int, address: int, afresh: bool) -> None:
         # The library's memory is never made an array, which a traceback could keep for too long.
         self.failed = True
-        for block in (self._read_afresh if afresh else self._read)(first_row, rows, cols):
+        for block in (self._read_afresh if afresh else self.blocks)(first_row, rows, cols):
             entries = np.ascontiguousarray(block, self.dtype)
             rows -= len(entries)
             assert rows >= 0 and entries.size == len(entries) * cols
@@ -40,12 +40,12 @@ class Source:
         assert rows == 0
         self.failed = False
 
-    def _read(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
+    def blocks(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
         """Just those rows, in blocks of any layout and dtype."""
         raise NotImplementedError
 
     def _read_afresh(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
-        return self._read(first_row, rows, cols)
+        return self.blocks(first_row, rows, cols)
 
     def _describe(self, name: str, dtype: np.dtype[Any], shape: Iterable[int] | None, **more: object) -> None:
         self.dtype = travels_as(dtype, name)
@@ -71,7 +71,7 @@ class InMemory(Source):
         if array.dtype in (REAL, COMPLEX, "<f4", "<c8") and array.flags.aligned and not rests.any():
             self.description |= {"address": array.ctypes.data, "strides": steps.tolist()}
 
-    def _read(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
+    def blocks(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
         yield self._array[first_row:first_row + rows]
 
 
@@ -95,7 +95,7 @@ class Sliced(Source):
         self._slab: Array = np.empty(0)
         self._slab_start = 0
 
-    def _read(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
+    def blocks(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
         end = first_row + rows
         while first_row < end:
             # No row is served twice from one reading, so that a change shows.
@@ -135,11 +135,12 @@ class Yielded(Source):
         first = [as_array(block, "a block of A") for block in itertools.islice(blocks, 1)]
         self._describe("A", first[0].dtype if first else REAL, shape, computed=True,
                        access="in_order" if callable(given) else "once")
+        self.width = np.atleast_2d(first[0]).shape[-1] if first else 0
         self._blocks: Iterator[ArrayLike] = itertools.chain(iter(first), blocks)
         self._rest: Array = np.empty(0)  # of the latest block
         self._done = 0
 
-    def _read(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
+    def blocks(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
         if first_row < self._done:
             if not callable(self._given):
                 raise Unavailable("the cluster needs some rows again, and an iterator gives them only once")

@@ -16,6 +16,11 @@ def _filled(kind: type[T], document: Json) -> T:
     return kind(**{known.name: document[known.name] for known in fields(kind) if known.name in document})
 
 
+def failure_of(last_outcome: str, message: str) -> JobFailed:
+    kinds = {"singular": SingularMatrix, "undetermined": SingularMatrix, "inaccurate": Inaccurate}
+    return kinds.get(last_outcome, JobFailed)(message)
+
+
 @dataclass(frozen=True)
 class Attempt:
     """One rung of the ladder, in Status.attempts."""
@@ -123,9 +128,7 @@ class Status:
         if self.state != "failed":
             return None
         outcome = self.attempts[-1].outcome if self.attempts else ""
-        kinds = {"singular": SingularMatrix, "undetermined": SingularMatrix, "inaccurate": Inaccurate}
-        kind = kinds.get(outcome, JobFailed)
-        return kind(f"job {self.id} failed: {self.reason}")
+        return failure_of(outcome, f"job {self.id} failed: {self.reason}")
 
     def __str__(self) -> str:
         equation = "A^H x = b, " if self.conjugate else "A^T x = b, " if self.transpose else ""

@@ -1,6 +1,7 @@
 #include "client/upload/job_options.hpp"
 
 #include "client/rows/steady_rows.hpp"
+#include "client/upload/scales.hpp"
 #include "core/api/accuracy.hpp"
 #include "core/api/group.hpp"
 #include "core/api/label.hpp"
@@ -19,6 +20,25 @@ void check_rhs_is_finite(const RowSource& b) {
   read_through(b, [&](Index first_row, std::span<const double> rows) {
     check_finite("b", b.cols(), first_row * b.cols(), rows, b.dtype()).value();
   });
+}
+
+MatrixParts parts_of(const RowSource& a) {
+  if (a.is_vector())
+    throw Failure(error(Code::invalid, "A must be square, and it is a vector of {}", a.rows()));
+  if (a.rows() == a.cols()) return {a.rows(), a.dtype()};
+  throw Failure(error(Code::invalid, "A must be square, and it is {} x {}", a.rows(), a.cols()));
+}
+
+void check_beside_matrix(const Submission& submission, Index n) {
+  const RowSource& b = *submission.rhs;
+  if (b.rows() != n) {
+    throw Failure(
+        error(Code::invalid, "b has the wrong length: it has {} rows, and A has {}{}", b.rows(), n,
+              b.rows() == n + 1 ? ". If it is text with a heading of numbers, add skip=1 to its name" : ""));
+  }
+  if (const Index count = submission.scales ? std::ssize(read_scales(*submission.scales)) : n; count != n)
+    throw Failure(error(Code::invalid, "there are {} scales, and A has {} unknowns", count, n));
+  if (!submission.rhs_comes_with_rows) check_rhs_is_finite(b);
 }
 
 Json names_of(const Submission& submission) {

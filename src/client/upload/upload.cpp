@@ -69,12 +69,7 @@ std::string private_run_of(const Submission& submission, int tried) {
 
 // A matrix that is shared is taken to be real and to fit b. The service knows better.
 MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
-  if (const RowSource* a = submission.matrix) {
-    if (a->is_vector())
-      throw Failure(error(Code::invalid, "A must be square, and it is a vector of {}", a->rows()));
-    if (a->rows() == a->cols()) return {a->rows(), a->dtype()};
-    throw Failure(error(Code::invalid, "A must be square, and it is {} x {}", a->rows(), a->cols()));
-  }
+  if (submission.matrix) return parts_of(*submission.matrix);
   if (const Patch* patch = submission.patch) {
     patch->check(cluster, submission.matrix_of, submission.rhs->rows());
     return {submission.rhs->rows(), patch->dtype()};
@@ -89,17 +84,8 @@ MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
 // Finds what is wrong with the input before the job exists, short of reading all of A. Returns A's dtype.
 Dtype check_input(Failover& cluster, const Submission& submission) {
   check_options(submission);
-  const RowSource& b = *submission.rhs;
   const auto [n, matrix_dtype] = describe_matrix(cluster, submission);
-  if (b.rows() != n) {
-    throw Failure(
-        error(Code::invalid, "b has the wrong length: it has {} rows, and A has {}{}", b.rows(), n,
-              b.rows() == n + 1 ? ". If it is text with a heading of numbers, add skip=1 to its name" : ""));
-  }
-  if (const Index count = submission.scales ? std::ssize(read_scales(*submission.scales)) : n; count != n)
-    throw Failure(error(Code::invalid, "there are {} scales, and A has {} unknowns", count, n));
-  if (submission.rhs_comes_with_rows) return matrix_dtype;
-  check_rhs_is_finite(b);
+  check_beside_matrix(submission, n);
   return matrix_dtype;
 }
 

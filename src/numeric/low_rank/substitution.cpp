@@ -12,19 +12,20 @@ class Substitution {
       : tiling_(tiling), panel_(panel), pivots_(panel.lower.pivots()), y_(y), first_(first_position) {}
 
   // y ← P_k·y, and y_i −= L_ik·y_k
-  void lower() const {
+  void lower(const skeleton::ForEach& for_each) const {
     swap_rows();
     const auto displaced = Matrix<T>::zeros(std::ssize(pivots_.displaced), y_.cols);
     subtract_product<T>(displaced, Op::plain, panel_.lower.tiles(), 0, own());
     add_to_rows<T>(y_, pivots_.displaced, displaced, first_);
-    for (Index i = step() + 1; i < tiling_.blocks(); ++i)
-      subtract_product<T>(block(i), Op::plain, panel_.lower.tiles(), i - step(), own());
+    for_each(tiling_.blocks() - step() - 1, [&](Index k) {
+      subtract_product<T>(block(step() + 1 + k), Op::plain, panel_.lower.tiles(), 1 + k, own());
+    });
   }
 
   // y_k ← A11⁻¹·y_k, and y_i −= U_ik·y_k
-  void upper() const {
+  void upper(const skeleton::ForEach& for_each) const {
     divide(Op::plain);
-    for (Index i = 0; i < step(); ++i) subtract_product<T>(block(i), Op::plain, panel_.upper, i, own());
+    for_each(step(), [&](Index i) { subtract_product<T>(block(i), Op::plain, panel_.upper, i, own()); });
   }
 
   // y_k ← A11⁻ᴴ·(y_k − Σ U_ikᴴ·y_i)
@@ -68,18 +69,20 @@ class Substitution {
 }  // namespace
 
 template <Scalar T>
-void substitute(const Tiling& tiling, const Panel& panel, Op op, Sweep sweep, View<T> y,
-                Index first_position) {
+void substitute(const Tiling& tiling, const Panel& panel, Op op, Sweep sweep, View<T> y, Index first_position,
+                const skeleton::ForEach& for_each) {
   const bool lower = uses_lower(op, sweep);
   const Index first = lower ? tiling.starts[panel.step()] : 0;
   const Index end = lower ? tiling.n() : tiling.starts[panel.step() + 1];
   require(first_position <= first && end <= first_position + y.rows, "a sweep has the rows that it needs");
   const Substitution<T> substitution(tiling, panel, y, first_position);
-  if (op == Op::plain) return lower ? substitution.lower() : substitution.upper();
+  if (op == Op::plain) return lower ? substitution.lower(for_each) : substitution.upper(for_each);
   lower ? substitution.lower_adjoint() : substitution.upper_adjoint();
 }
 
-#define INSTANTIATE(T) template void substitute<T>(const Tiling&, const Panel&, Op, Sweep, View<T>, Index);
+#define INSTANTIATE(T)                                                                \
+  template void substitute<T>(const Tiling&, const Panel&, Op, Sweep, View<T>, Index, \
+                              const skeleton::ForEach&);
 FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

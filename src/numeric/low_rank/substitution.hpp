@@ -1,6 +1,7 @@
 #pragma once
 
 #include "numeric/low_rank/panel.hpp"
+#include "numeric/low_rank/skeleton/reference.hpp"
 
 namespace farsolve::numeric::low_rank {
 
@@ -11,8 +12,8 @@ enum class Sweep { forward, backward };
 // plain solve's forward sweep and an adjoint one's backward sweep, and needs the positions from the panel's
 // block on. The upper triangle needs those up to the block's end.
 template <Scalar T>
-void substitute(const Tiling& tiling, const Panel& panel, Op op, Sweep sweep, View<T> y,
-                Index first_position);
+void substitute(const Tiling& tiling, const Panel& panel, Op op, Sweep sweep, View<T> y, Index first_position,
+                const skeleton::ForEach& for_each = skeleton::one_by_one);
 
 constexpr bool uses_lower(Op op, Sweep sweep) { return (op == Op::plain) == (sweep == Sweep::forward); }
 

@@ -28,10 +28,12 @@ class TiledLu {
   Index entries() const;
 
   // y ← op(matrix)⁻¹·y, as well as the factors have it.
-  void solve(Op op, View<T> y) const { solve_from(0, op, y); }
+  void solve(Op op, View<T> y, const skeleton::ForEach& for_each = skeleton::one_by_one) const {
+    solve_from(0, op, y, for_each);
+  }
 
  private:
-  void solve_from(std::size_t level, Op op, View<T> y) const;
+  void solve_from(std::size_t level, Op op, View<T> y, const skeleton::ForEach& for_each) const;
 
   std::vector<skeleton::FinishedLevel> levels_;
   std::shared_ptr<const Tiling> tiling_;

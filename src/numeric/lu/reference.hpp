@@ -23,6 +23,8 @@ struct Growth {
   double multipliers = 0;  // in any M
   double winners = 0;      // in any [A11 A12]
   double diagonal_u = 0;   // in the U of any A11
+  // The first with a zero pivot. What follows from that is not counted as growth.
+  std::optional<Index> zero_column = {};
 };
 
 // Runs task(0) .. task(count - 1), perhaps side by side.
@@ -44,7 +46,7 @@ class ReferenceLu {
   ReferenceLu(Matrix<T> factors, std::vector<Index> order, Index d);
 
   // B ← op(A)⁻¹·B
-  void solve(Op op, View<T> b) const;
+  void solve(Op op, View<T> b, const Tasks& tasks = nullptr) const;
 
   // P·A = L·U, with the blocks M below the diagonal and [A11 A12] on and above it.
   View<const T> factors() const { return factors_; }
@@ -58,8 +60,13 @@ class ReferenceLu {
     SquareLu<T> a11;
   };
 
-  Proposal<T> tournament(Index first, Index end, const RowDistribution& distribution) const;
-  void move_to_top(Index first, const std::vector<Index>& winners);
+  Proposal<T> tournament(Index first, Index end, const RowDistribution& distribution,
+                         const Tasks& tasks) const;
+  // Returns the largest magnitude in the winners' live columns.
+  double move_to_top(Index first, const std::vector<Index>& winners, const Tasks& tasks);
+  // Returns the largest multiplier.
+  double find_multipliers(const Step& step, const Tasks& tasks);
+  void update(const Step& step, Multiplication how, const Tasks& tasks);
   View<T> below(const Step& step) const;
   View<T> beside(const Step& step) const;
 

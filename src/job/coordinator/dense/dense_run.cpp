@@ -6,6 +6,7 @@
 #include "core/validation.hpp"
 #include "job/group/rounding.hpp"
 #include "job/protocol/checks.hpp"
+#include "job/protocol/endings.hpp"
 #include "job/worker/dense/factors.hpp"
 #include "job/worker/dense/snapshots.hpp"
 #include "scheduler/memory_model.hpp"
@@ -152,17 +153,12 @@ AttemptFailure DenseRun::get_ready_to_refine() {
   return *doom();
 }
 
-// A column with a zero pivot depends on those before it, so its unknown is one that moves.
 std::optional<AttemptFailure> DenseRun::doom() const {
   const lu::Growth growth = tracker_.growth();
   std::optional<AttemptFailure> failure = doomed(job_journal_.attempt(), growth);
   const Index n = job_journal_.job().n(), column = growth.zero_column.value_or(-1);
-  if (failure && failure->final && is_below(column, n)) {
-    failure->detail += fmt::format(fmt::runtime(job_journal_.job().options().transpose()
-                                                    ? " Equation {} (counting from 0) follows from others."
-                                                    : " Unknown {} (counting from 0) is one that can move."),
-                                   column_order(job_journal_.attempt(), n)[column]);
-  }
+  if (failure && failure->final && is_below(column, n))
+    failure->detail += zero_pivot_hint(job_journal_.job(), column_order(job_journal_.attempt(), n)[column]);
   return failure;
 }
 

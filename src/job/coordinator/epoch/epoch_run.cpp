@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "job/protocol/endings.hpp"
 #include "job/protocol/hold_points.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "numeric/refinement/determinant.hpp"
@@ -16,14 +17,6 @@ using numeric::Verdict;
 constexpr Seconds kCheckpointInterval{0.4};
 // When a call fails, the watch gets this long to name the worker that is to blame.
 constexpr Seconds kTimeToBlame{0.5};
-
-AttemptFailure attempt_failure_of(const numeric::Findings& answer) {
-  if (answer.verdict == Verdict::singular) return {"singular", answer.reason, true};
-  if (answer.verdict == Verdict::undetermined) return {"undetermined", answer.reason, true};
-  if (answer.verdict == Verdict::ill_conditioned) return {"ill_conditioned", answer.reason};
-  if (answer.verdict == Verdict::too_rough) return {"too_rough", answer.reason};
-  return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
-}
 
 // The transpose has other norms.
 std::optional<numeric::Certificate> certificate_from(const std::optional<pb::Job>& owner,

@@ -1,6 +1,6 @@
 #include "job/coordinator/low_rank/analyse.hpp"
 
-#include "numeric/low_rank/compression/sample.hpp"
+#include "numeric/low_rank/compression/sample_places.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
 
 namespace farsolve::job::low_rank {
@@ -19,14 +19,6 @@ Surveyor surveyor_of(DistributedMatrix& matrix) {
           [](const std::function<void()>& work) { offload(Lane::compute, work); }};
 }
 
-// From this order on a whole sample takes seconds to fetch, and the ladder finds any noise soon enough.
-constexpr Index kGlanceFrom = 64'000;
-
-struct Sampled {
-  std::optional<double> tolerance;
-  bool scattered = false;
-};
-
 Sampled sample(const Services& services, const Input& input, const pb::Job& job, Index count, double place) {
   const matrix::Shape shape = matrix_shape(job);
   const std::vector<matrix::Part> parts = input.sample(ceil_div(count, shape.rows_per_part), place);
@@ -37,10 +29,7 @@ Sampled sample(const Services& services, const Input& input, const pb::Job& job,
   Sampled sampled;
   offload(Lane::compute, [&] {
     const Buffer all = pieces.size() == 1 ? pieces[0] : concatenate(pieces);
-    with_entry(shape.dtype, [&]<class E>(E) {
-      sampled.tolerance = tolerance_for(rows.rows_in<E>(all));
-      sampled.scattered = !sampled.tolerance && is_scattered(rows.rows_in<E>(all));
-    });
+    sampled = with_entry(shape.dtype, [&]<class E>(E) { return judge_sample(rows.rows_in<E>(all)); });
   });
   return sampled;
 }
@@ -48,15 +37,8 @@ Sampled sample(const Services& services, const Input& input, const pb::Job& job,
 }  // namespace
 
 std::optional<double> sample_tolerance(const Services& services, const Input& input, const pb::Job& job) {
-  if (job.n() >= kGlanceFrom) {
-    if (const Sampled glance = sample(services, input, job, kGlanceRows, 0.5); glance.tolerance)
-      return glance.tolerance;
-  }
-  for (const double place : {0.5, 0.1, 0.9}) {
-    if (const Sampled whole = sample(services, input, job, kSampleRows, place); !whole.scattered)
-      return whole.tolerance;
-  }
-  return std::nullopt;
+  return numeric::low_rank::sample_tolerance(
+      job.n(), [&](Index count, double place) { return sample(services, input, job, count, place); });
 }
 
 std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width) {

@@ -4,6 +4,7 @@
 #include "core/runtime/log.hpp"
 #include "job/coordinator/low_rank/analyse.hpp"
 #include "job/coordinator/low_rank/model_survey.hpp"
+#include "job/protocol/endings.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "scheduler/ladder.hpp"
 
@@ -102,8 +103,7 @@ EpochRun::Ending Run::work() {
 EpochRun::Ending Run::solve() {
   pass_hold_point("loading");
   if (auto attempt_failure = obtain_analysis()) return *attempt_failure;  // P·A·Q
-  if (carried_.analysis->has_strays && scheduler::may_go_dense(job_journal_.job()))
-    return AttemptFailure{"scattered", "the rows have large entries in columns all over the model"};
+  if (carried_.analysis->has_strays && scheduler::may_go_dense(job_journal_.job())) return has_strays();
   if (job_journal_.attempt().skeleton_levels() > 0) {
     const Status taken_up = capture(
         [&] { rounds_.emplace(services_, job_journal_, worker_group_, checkpoint_, recovered_, tiling()); });

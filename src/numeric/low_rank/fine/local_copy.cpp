@@ -6,6 +6,7 @@ namespace farsolve::numeric::low_rank {
 namespace {
 
 constexpr Index kRowsAtOnce = 24;
+constexpr Bytes kSharesAtOnce = 512 * kMiB;  // of an adjoint product, which has one for each strip
 
 template <Entry E>
 std::vector<Buffer> packed_rows(const LocalMatrix<E>& a, const RowPacker& packer, const Tiling& tiling,
@@ -87,9 +88,14 @@ std::optional<FineCopy<E>> LocalCopy<E>::fine() const {
       a_.for_each(tiling_.blocks(),
                   [&](Index i) { copy<E>(strips_[i].multiply<E>(tiling_, op, x), rows_of(z, i)); });
     }
-    for (Index i = 0; op == Op::adjoint && i < tiling_.blocks(); ++i) {
-      const Matrix<E> share = strips_[i].multiply<E>(tiling_, op, rows_of(x, i));
-      std::transform(z.data, z.data + z.rows * z.cols, share.data, z.data, std::plus());
+    const Index at_once = std::max<Index>(1, kSharesAtOnce / std::max<Bytes>(1, z.buffer().size()));
+    for (Index first = 0; op == Op::adjoint && first < tiling_.blocks(); first += at_once) {
+      std::vector<Matrix<E>> shares(std::min(at_once, tiling_.blocks() - first));
+      a_.for_each(std::ssize(shares), [&](Index k) {
+        shares[k] = strips_[first + k].multiply<E>(tiling_, op, rows_of(x, first + k));
+      });
+      for (const Matrix<E>& share : shares)
+        std::transform(z.data, z.data + z.rows * z.cols, share.data, z.data, std::plus());
     }
     return std::optional(product_.after<E>(op, z));
   };

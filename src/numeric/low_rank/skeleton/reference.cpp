@@ -105,33 +105,41 @@ View<T> rows_of(const Level& level, Index group, View<T> y) {
 }  // namespace
 
 template <Scalar T>
-Matrix<T> FinishedLevel::forward(Op op, View<T> y) const {
+Matrix<T> FinishedLevel::forward(Op op, View<T> y, const ForEach& for_each) const {
   std::vector<std::map<Index, std::pair<const Part*, Matrix<T>>>> inboxes(level.groups());  // by sender
   const auto receive = [&](Index g) {
     for (const auto& [sender, change] : std::exchange(inboxes[g], {}))
       add_to_rows<T>(rows_of(level, g, y), change.first->rows, change.second);
   };
   for (Index colour = 0; colour < level.options.colours; ++colour) {
-    for (const Index g : groups_of_colour(level, colour)) {
+    const std::vector<Index> groups = groups_of_colour(level, colour);
+    std::vector<std::vector<Matrix<T>>> changes(level.groups());
+    for_each(std::ssize(groups), [&](Index k) {
+      const Index g = groups[k];
       receive(g);
-      const std::vector<Matrix<T>> changes = factors[g].forward<T>(op, rows_of(level, g, y));
-      for (Index i = 0; const Part& part : factors[g].halo()) inboxes[part.group][g] = {&part, changes[i++]};
+      changes[g] = factors[g].forward<T>(op, rows_of(level, g, y));
+    });
+    for (const Index g : groups) {
+      for (Index i = 0; const Part& part : factors[g].halo())
+        inboxes[part.group][g] = {&part, changes[g][i++]};
     }
   }
-  for (Index g = 0; g < level.groups(); ++g) receive(g);
+  for_each(level.groups(), receive);
   return merger.ascend<T>(level, y);
 }
 
 template <Scalar T>
-void FinishedLevel::backward(Op op, In<T> solved, View<T> y) const {
+void FinishedLevel::backward(Op op, In<T> solved, View<T> y, const ForEach& for_each) const {
   merger.descend<T>(level, solved, y);
   for (Index colour = level.options.colours - 1; colour >= 0; --colour) {
-    for (const Index g : groups_of_colour(level, colour)) {
+    const std::vector<Index> groups = groups_of_colour(level, colour);
+    for_each(std::ssize(groups), [&](Index k) {
+      const Index g = groups[k];
       std::vector<Matrix<T>> of_halo;
       for (const Part& part : factors[g].halo())
         of_halo.push_back(gather_rows<T>(rows_of(level, part.group, y), part.rows));
       factors[g].backward<T>(op, rows_of(level, g, y), of_halo);
-    }
+    });
   }
 }
 
@@ -156,8 +164,8 @@ std::vector<FinishedLevel> run_rounds(const Options& options, const Tiling& tili
 }
 
 #define INSTANTIATE(T)                                                                           \
-  template Matrix<T> FinishedLevel::forward<T>(Op, View<T>) const;                               \
-  template void FinishedLevel::backward<T>(Op, In<T>, View<T>) const;                            \
+  template Matrix<T> FinishedLevel::forward<T>(Op, View<T>, const ForEach&) const;               \
+  template void FinishedLevel::backward<T>(Op, In<T>, View<T>, const ForEach&) const;            \
   template std::vector<FinishedLevel> run_rounds<T>(const Options&, const Tiling&, TiledMatrix&, \
                                                     const ForEach&);
 FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)

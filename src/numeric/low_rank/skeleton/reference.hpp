@@ -12,6 +12,9 @@ namespace farsolve::numeric::low_rank::skeleton {
 using TiledMatrix = std::vector<std::vector<PackedTiles>>;
 // For each number below `count`, in any order or side by side.
 using ForEach = std::function<void(Index count, const std::function<void(Index)>& work)>;
+inline void one_by_one(Index count, const std::function<void(Index)>& work) {
+  for (Index i = 0; i < count; ++i) work(i);
+}
 
 // What one group's worker did, for benchmarks. The seconds are of its thread's CPU.
 struct Effort {
@@ -28,10 +31,10 @@ struct FinishedLevel {
 
   // Sweeps forward through y, and returns the next matrix's right-hand sides.
   template <Scalar T>
-  Matrix<T> forward(Op op, View<T> y) const;
+  Matrix<T> forward(Op op, View<T> y, const ForEach& for_each = one_by_one) const;
   // Given the next matrix's solution.
   template <Scalar T>
-  void backward(Op op, In<T> solved, View<T> y) const;
+  void backward(Op op, In<T> solved, View<T> y, const ForEach& for_each = one_by_one) const;
 };
 
 // Runs at least one level, and leaves the root in `matrix`.

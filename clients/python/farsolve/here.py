@@ -1,0 +1,120 @@
+"""solve(here=True). The farsolve command does the work, so this process and its BLAS stay as they are."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import IO, Any
+
+import numpy as np
+
+from .arrays import Array
+from .errors import InvalidInput, Timeout, Unavailable
+from .job import check_none_is_empty, warn_the_caller
+from .library import INVALID
+from .sources import SLAB_BYTES, File, Source, Yielded
+from .status import Json, failure_of
+
+PACKAGE = Path(__file__).resolve().parent
+
+
+def _command() -> tuple[str, dict[str, str]]:
+    """With what it adds to the environment. A package in a checkout uses that checkout's build."""
+    if (carried := PACKAGE / "bin/farsolve").exists():
+        return str(carried), {"LD_LIBRARY_PATH": f"{PACKAGE}/lib/programs:{PACKAGE}/lib"}
+    if PACKAGE.match("clients/python/farsolve") and (PACKAGE.parents[2] / "build/bin/farsolve").exists():
+        return str(PACKAGE.parents[2] / "build/bin/farsolve"), {}
+    if found := shutil.which("farsolve"):
+        return found, {}
+    raise InvalidInput("here=True needs the farsolve command. Put it on the PATH, or install a wheel that "
+                       "was made from a whole build, with FARSOLVE_PREFIX")
+
+
+def _slabs(source: Source, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Iterator[Array]:
+    """As bytes."""
+    cols = shape[1] if len(shape) == 2 else 1
+    height = max(1, SLAB_BYTES // (cols * dtype.itemsize))
+    for first in range(0, shape[0], height):
+        for block in source.blocks(first, min(height, shape[0] - first), cols):
+            yield np.ascontiguousarray(block, dtype).reshape(-1).view(np.uint8)
+
+
+def _copy(source: Source, name: str, file: IO[bytes]) -> None:
+    """Single precision stays so, since the verdict counts its rounding."""
+    single = np.dtype("<c8" if source.dtype.kind == "c" else "<f4")
+    dtype = single if source.description["float32"] else source.dtype
+    shape = (source.width,) * 2 if isinstance(source, Yielded) else source.shape or ()
+    np.lib.format.write_array_header_1_0(  # type: ignore[no-untyped-call]
+        file, {"descr": dtype.str, "fortran_order": False, "shape": shape})
+    start = file.tell()
+    for slab in _slabs(source, shape, dtype):
+        file.write(slab.data)
+    file.seek(start)
+    # If each row is as it was, all were there together.
+    for slab in () if isinstance(source, Yielded) else _slabs(source, shape, dtype):
+        if not np.array_equal(slab, np.frombuffer(file.read(slab.size), np.uint8)):
+            raise InvalidInput(f"{name} changed while it was read")
+
+
+def _flags(options: Json, sources: dict[str, Source]) -> list[str]:
+    # No file shows by how much netCDF has rounded what it unpacks.
+    rounding = max(source.description.get("rounding", 0) for source in sources.values())
+    stated = options["entry_error"]
+    if rounding and (stated is None or stated > 1e-15):
+        stated = max(stated or 0, rounding)
+    values = {name: options[name] or None for name in ("method", "precision", "panel_width", "label")}
+    values["entry_error"] = stated
+    return [*(f"--{name.replace('_', '-')}={value}" for name, value in values.items() if value is not None),
+            *(f"--{name}" for name in ("transpose", "conjugate") if options[name])]
+
+
+def solve(sources: dict[str, Source], options: Json, timeout: float | None) -> Array:
+    """What is not in a file goes into one without a name, which no crash can leave behind."""
+    check_none_is_empty(sources)
+    if isinstance(a := sources["A"], Yielded) and not a.width:
+        raise InvalidInput("the blocks of A have no entries")
+    program, environment = _command()
+    scratch = os.environ.get("TMPDIR") or "/var/tmp"  # not /tmp, which is often in memory
+    with ExitStack() as held:
+        names, descriptors = {}, []
+        for name, source in sources.items():
+            if isinstance(source, File):
+                names[name] = os.path.join(os.curdir, os.fsdecode(bytes(source.description["path"])))
+                continue
+            try:
+                _copy(source, name, file := held.enter_context(tempfile.TemporaryFile(dir=scratch)))
+            except OSError as problem:
+                problem.add_note(f"here=True copies {name} to {scratch}. TMPDIR chooses another folder.")
+                raise
+            descriptors.append(file.fileno())
+            names[name] = f"/proc/self/fd/{file.fileno()}"
+        x_file = Path(held.enter_context(tempfile.TemporaryDirectory(dir=scratch))) / "x.npy"
+        words = [program, "--json", "solve", "--here", names["A"], names["b"], f"--output={x_file}",
+                 *_flags(options, sources), *([f"--scales={names['scales']}"] if "scales" in names else [])]
+        try:
+            done = subprocess.run(words, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, timeout=timeout,
+                                  stderr=subprocess.PIPE, pass_fds=descriptors, env=os.environ | environment)
+        except subprocess.TimeoutExpired:
+            raise Timeout(f"timed out after {timeout} s; nothing was saved") from None
+        _check(done, {path: name for name, path in names.items() if not isinstance(sources[name], File)})
+        x: Array = np.load(x_file)
+    return x
+
+
+def _check(done: "subprocess.CompletedProcess[bytes]", copies: dict[str, str]) -> None:
+    if done.returncode < 0 or not done.stdout:
+        raise Unavailable(f"the solve ended with code {done.returncode}; if that is -9, the memory may "
+                          f"have run out. {done.stderr.decode(errors='replace')}".strip())
+    outcome = json.loads(done.stdout)
+    if message := outcome.get("error"):
+        for path in sorted(copies, key=len, reverse=True):
+            message = message.replace(path, copies[path])
+        raise (InvalidInput if done.returncode == INVALID else Unavailable)(message)
+    if outcome["state"] != "solved":
+        raise failure_of(outcome["attempts"][-1]["outcome"], outcome["reason"])
+    if outcome["warning"]:
+        warn_the_caller(outcome["warning"])

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "job/protocol/attempt_failure.hpp"
+#include "numeric/verdict/answer.hpp"
+
+// How attempts end, on a cluster and in one process alike.
+namespace farsolve::job {
+
+// Of findings that are not `solved`.
+inline AttemptFailure attempt_failure_of(const numeric::Findings& answer) {
+  using numeric::Verdict;
+  if (answer.verdict == Verdict::singular) return {"singular", answer.reason, true};
+  if (answer.verdict == Verdict::undetermined) return {"undetermined", answer.reason, true};
+  if (answer.verdict == Verdict::ill_conditioned) return {"ill_conditioned", answer.reason};
+  if (answer.verdict == Verdict::too_rough) return {"too_rough", answer.reason};
+  return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
+}
+
+inline AttemptFailure has_strays() {
+  return {"scattered", "the rows have large entries in columns all over the model"};
+}
+
+// A column with a zero pivot depends on those before it, so its unknown is one that moves.
+inline std::string zero_pivot_hint(const pb::Job& job, Index column) {
+  return job.options().transpose()
+             ? fmt::format(" Equation {} (counting from 0) follows from others.", column)
+             : fmt::format(" Unknown {} (counting from 0) is one that can move.", column);
+}
+
+}  // namespace farsolve::job
