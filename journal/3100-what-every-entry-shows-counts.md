@@ -40,7 +40,7 @@ The 20 engineering families and five boundary-element ones are all solved at n =
 **What it costs.**
 - Short exact numbers of a sensitive system need `--entry-error 0`. So does a random matrix of order 50 that was rounded to four decimals, which moves x by 0.07%: the bound is for the worst case.
 - Some bodies that were refused now get an x, mostly with a warning: those held by noise while a pin or a few true rows spoil the sums, by cut digits in other units, by rounding in half of the rows or fewer, or by a print of three digits.
-  A boundary-element body with cut digits may get no warning: see `CutNumbers.IsExpectedToFailToShowInABoundaryElementBodyInOtherUnits`.
+  A boundary-element body with cut digits may get no warning. [These kinds are refused again](3110-the-guesses-that-were-not-needless.md), and that entry has the later rates.
 - A few rounded rows do not show among exact ones. So the commit reads a short patch's first part, and its error counts for the whole matrix. Without that, three rows in six digits put x over 60% off.
 - Loads of one or two digits count as typed, however many there are. On a condition of 3·10⁴ they put x 1,856% off, with no warning.
 - A float32 file of whole numbers still has the error of its type, and the same numbers as float64 have none.
