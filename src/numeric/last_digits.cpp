@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "numeric/common_factor.hpp"
+#include "numeric/entry.hpp"
 #include "numeric/former_singles.hpp"
 
 namespace farsolve::numeric {
@@ -211,7 +212,7 @@ SumRounding rounding_of_sum(Numbers line) {
   for (const Number& one : line) {
     const int own = place < 0 && one.digits + 1 >= digits ? one.last_place + one.digits - digits : place;
     const double unit = are_decimals ? std::pow(10., std::max(place, own)) : kSingleError * one.magnitude;
-    sum.most += unit, sum.typical = std::hypot(sum.typical, unit / std::sqrt(12.));
+    sum.most += unit, sum.typical = modulus(sum.typical, unit / std::sqrt(12.));
   }
   return sum;
 }
