@@ -24,6 +24,7 @@ FARSOLVE_VECTORIZED float dot(const float* x, const Vector& y) {
   for (Index k = 0; k < std::ssize(y); k += Points::kLanes) {
     for (Index l = 0; l < Points::kLanes; ++l) lanes[l] += x[k + l] * y[k + l];
   }
+#pragma GCC unroll 4
   for (Index half = Points::kLanes / 2; half > 0; half /= 2) {
     for (Index l = 0; l < half; ++l) lanes[l] += lanes[l + half];
   }

@@ -10,7 +10,8 @@ struct Ordering {
 };
 
 // Orders that make the tiles of a boundary-element matrix nearly low in rank, however it was numbered.
-// The same entries give the same orders on any threads. A pipe passes the rows that it holds.
+// The same entries give the same orders on any threads, but maybe not on another processor: a sender that
+// resumes takes them from what it has sent. A pipe passes the rows that it holds.
 //
 // It reads up to 384 rows, and then 384 columns in 32 runs. Without cheap columns, the rows take the columns'
 // order if they seem to be numbered alike, and otherwise keep their own.

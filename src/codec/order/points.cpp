@@ -21,8 +21,9 @@ constexpr float kZero = -0.1f;
 // Zero for zero, and for what is not a number.
 float level_of(const double* entry, Dtype dtype) {
   const double size = dtype == pb::COMPLEX128 ? std::hypot(entry[0], entry[1]) : std::abs(entry[0]);
-  const float level = std::isfinite(size) ? float(std::bit_cast<std::int64_t>(size)) * 0x1p-52f : 0;
-  return dtype == pb::COMPLEX128 || entry[0] > 0 ? level : -level;
+  const float level =
+      std::isfinite(size) ? float(std::int32_t(std::bit_cast<std::int64_t>(size) >> 32)) * 0x1p-20f : 0;
+  return dtype == pb::COMPLEX128 ? level : level * float(std::copysign(1., entry[0]));
 }
 
 // The inverse of that rough logarithm.
@@ -78,7 +79,11 @@ std::vector<Index> numbers(Index first, Index end) {
 }  // namespace
 
 Points::Points(Index count, Index samples)
-    : count_(count), dimension_(round_up(samples, kLanes)), coordinates_(count_ * dimension_) {}
+    : count_(count),
+      dimension_(round_up(samples, kLanes)),
+      coordinates_(Buffer::allocate(count_ * dimension_ * Bytes(sizeof(float)))) {
+  std::ranges::fill(coordinates_.as<float>(), 0);
+}
 
 Points Points::of_columns(const Entries& entries, std::span<const Index> sampled_rows,
                           const Threads& threads) {

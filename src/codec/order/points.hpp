@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "codec/order/entries.hpp"
+#include "core/buffer.hpp"
 
 namespace farsolve::codec {
 
@@ -18,17 +19,17 @@ class Points {
 
   Index count() const { return count_; }
   Index dimension() const { return dimension_; }  // a multiple of kLanes
-  const float* operator[](Index k) const { return coordinates_.data() + k * dimension_; }
+  const float* operator[](Index k) const { return coordinates_.as<float>().data() + k * dimension_; }
 
  private:
   Points(Index count, Index samples);
 
-  float* point(Index k) { return coordinates_.data() + k * dimension_; }
+  float* point(Index k) { return coordinates_.as<float>().data() + k * dimension_; }
   void from_levels(const Threads& threads);
   std::vector<float> mean_of_nonzeros(const Threads& threads, const std::function<void(float*)>& change);
 
   Index count_, dimension_;
-  std::vector<float> coordinates_;
+  Buffer coordinates_;  // aligned, and in huge pages
 };
 
 }  // namespace farsolve::codec
