@@ -348,3 +348,7 @@
 - 3505 [One table of a job's stages](3505-one-table-of-a-jobs-stages.md)
 - 3600 [A tile is factors and a residual](3600-a-tile-is-factors-and-a-residual.md)
 - 3601 [A residual that vectors can read](3601-a-residual-that-vectors-can-read.md)
+- 3110 [The guesses that were not needless](3110-the-guesses-that-were-not-needless.md)
+- 3640 [A solve in one process](3640-a-solve-in-one-process.md)
+- 3670 [The order for coding comes from 384 rows and 384 columns](3670-an-order-from-sampled-rows-and-columns.md)
+- 3671 [A matrix's identity is a keyed sum of its entries and their places](3671-a-matrix-is-a-keyed-sum.md)
