@@ -131,7 +131,7 @@ Status check_capacity_for_pieces(const Shape& shape, std::vector<Member> workers
   for (const Member& worker : workers) disk += worker.disk_total;
   const Bytes pages = kPageSize * (kPagesPerPart * shape.parts().count() + kOtherPages);
   const Bytes needed = std::ssize(workers) *
-                       (store.bytes_per_worker_with_all_live(shape.matrix_size() + shape.rhs_size()) + pages);
+                       (store.bytes_per_worker_with_all_live(shape.stored_size() + shape.rhs_size()) + pages);
   if (needed <= disk) return {};
   return error(Code::invalid,
                "the job is too large for this cluster if it comes in pieces: n = {} then needs {:.1f} MB of "

@@ -17,10 +17,11 @@ constexpr double kReadsPerSecond = 50;  // by the whole cluster
 // A job without room to run has no tiles to spill.
 Bytes room_for(const control::DiskDemand& demand, const Directory& directory, const Settings& settings) {
   const store::Disks disks = disks_of(directory.workers());
-  std::vector<Bytes> matrix_sizes, rhs_sizes;
+  std::vector<store::DenseBytes> matrix_sizes;
+  std::vector<Bytes> rhs_sizes;
   const auto count = [&](const pb::Claim& claim, Bytes matrix_size) {
     rhs_sizes.push_back(claim.rhs_size());
-    if (!store::lacks_room_to_run(claim, disks.takers(), settings)) matrix_sizes.push_back(matrix_size);
+    if (!store::lacks_room_to_run(claim, disks.takers(), settings)) matrix_sizes.emplace_back(matrix_size);
   };
   for (std::size_t i = 0; i < demand.acknowledged.size(); ++i)
     count(demand.acknowledged[i], demand.matrix_sizes[i]);
@@ -70,8 +71,9 @@ std::function<Bytes()> promised_room(control::JobTable& table, const Directory& 
 
 Status check_room_to_end(const Shape& shape, const Directory& directory, store::Store& store) {
   const store::Disks disks = disks_of(directory.workers());
-  if (disks.surely_let_end(shape.matrix_size(), shape.rhs_size())) return {};
-  const auto shortage = disks.shortage_to_end(shape.matrix_size(), shape.rhs_size(), store.room({}));
+  const store::DenseBytes size(shape.matrix_size());
+  if (disks.surely_let_end(size, shape.rhs_size())) return {};
+  const auto shortage = disks.shortage_to_end(size, shape.rhs_size(), store.room({}));
   if (!shortage) return {};
   probe("node.no_room_to_end");
   store.make_room(*shortage);

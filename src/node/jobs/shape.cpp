@@ -1,5 +1,7 @@
 #include "node/jobs/shape.hpp"
 
+#include "store/space/sizes.hpp"
+
 namespace farsolve::node {
 namespace {
 
@@ -11,6 +13,10 @@ constexpr Bytes kMaxRhsRowBytes = 512 * kMiB;
 }  // namespace
 
 Bytes Shape::matrix_size() const { return n * n * entry_bytes(matrix_dtype); }
+
+Bytes Shape::stored_size() const {
+  return model_size > 0 ? model_size : store::matrix_on_disk(store::DenseBytes(matrix_size())).bytes;
+}
 
 Bytes Shape::rhs_size() const { return n * (rhs_count + has_scales) * entry_bytes(dtype); }
 

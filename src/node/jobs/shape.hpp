@@ -24,8 +24,8 @@ struct Shape {
   Shape with_matrix(Dtype stored) const {
     return {n, rhs_count, common_dtype(dtype, stored), stored, has_scales, 0, patch_rows, patch_cols};
   }
-  Bytes matrix_size() const;
-  Bytes stored_size() const { return model_size > 0 ? model_size : matrix_size(); }
+  Bytes matrix_size() const;  // dense, and the next on disk: see store/space/sizes.hpp
+  Bytes stored_size() const;
   Bytes rhs_size() const;  // with the scales
 };
 

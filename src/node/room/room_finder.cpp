@@ -171,9 +171,10 @@ std::set<std::string> RoomFinder::idle_holders(const std::string& id, const stor
   std::erase_if(standstills_, [&](const auto& entry) {
     return now() - entry.second.seen_at > kLapsesRemembered * lapse_after_;
   });
-  Bytes claimed = 0;
+  store::StoredBytes claimed;
   for (const OpenClaim& upload : ledger.line.granted)
-    claimed += upload.claim.matrix_size() + upload.claim.patch_size() + upload.claim.rhs_size();
+    claimed += store::stored_size(upload.claim) +
+               store::StoredBytes(upload.claim.patch_size() + upload.claim.rhs_size());
   Standstill& standstill = standstills_[id];
   if (std::abs(room.stored - standstill.stored) > ledger.disks.on_all(claimed) / kClaimedPerLeastProgress)
     standstill = {room.stored};

@@ -5,6 +5,7 @@
 
 #include "store/coding/block.hpp"
 #include "store/coding/cluster_map.hpp"
+#include "store/space/sizes.hpp"
 
 namespace farsolve::store {
 
@@ -28,13 +29,13 @@ class Disks {
   Index count() const { return std::ssize(takers_); }
 
   // The most that one worker stores of `size` bytes, and that for all of them together.
-  Bytes on_each(Bytes size, Redundancy redundancy = Redundancy::full) const;
-  Bytes on_all(Bytes size, Redundancy redundancy = Redundancy::full) const;
-  Bytes parity_on_each(Bytes size) const;
+  Bytes on_each(StoredBytes size, Redundancy redundancy = Redundancy::full) const;
+  Bytes on_all(StoredBytes size, Redundancy redundancy = Redundancy::full) const;
+  Bytes parity_on_each(StoredBytes size) const;
 
   // See Spills.
-  Bytes most_running(std::vector<Bytes> sizes) const;
-  Bytes spill_after_minority(std::vector<Bytes> sizes, double unevenness = 1) const;
+  Bytes most_running(const std::vector<DenseBytes>& sizes) const;
+  Bytes spill_after_minority(const std::vector<DenseBytes>& sizes, double unevenness = 1) const;
   Bytes rhs_spill(Bytes rhs_size) const;
   Bytes memory() const;
 
@@ -46,11 +47,12 @@ class Disks {
 
   // For a job whose input is stored: whether it can end even after the loss of a minority. The first goes by
   // the workers' listed figures, which may be from before that input, and so may say no wrongly.
-  bool surely_let_end(Bytes matrix_size, Bytes rhs_size) const;
+  bool surely_let_end(DenseBytes matrix_size, Bytes rhs_size) const;
   // If not, how much each worker should free.
-  std::optional<Bytes> shortage_to_end(Bytes matrix_size, Bytes rhs_size, const Room& room) const;
+  std::optional<Bytes> shortage_to_end(DenseBytes matrix_size, Bytes rhs_size, const Room& room) const;
   // What these jobs need of each disk for that. Repair and checkpoints leave it free.
-  Bytes promised_on_each(const std::vector<Bytes>& matrix_sizes, const std::vector<Bytes>& rhs_sizes) const;
+  Bytes promised_on_each(const std::vector<DenseBytes>& matrix_sizes,
+                         const std::vector<Bytes>& rhs_sizes) const;
 
  private:
   std::vector<Member> workers_, takers_;

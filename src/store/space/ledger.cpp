@@ -17,11 +17,18 @@ constexpr double kFlopsPerThread = 5e9;
 
 Bytes with_margin(Bytes size) { return size + size / 8; }
 
-Bytes size_of_tiles(const pb::Claim& claim) { return std::max(claim.matrix_size(), claim.factored_size()); }
+DenseBytes size_of_tiles(const pb::Claim& claim) {
+  return std::max(dense_size(claim), DenseBytes(claim.factored_size()));
+}
+
+// Patches and b are stored as they are.
+StoredBytes patch_of(const pb::Claim& claim) { return StoredBytes(claim.patch_size()); }
+StoredBytes rhs_of(const pb::Claim& claim) { return StoredBytes(claim.rhs_size()); }
+StoredBytes rhs_and_x_of(const pb::Claim& claim) { return rhs_of(claim) + rhs_of(claim); }
 
 // An upload's listing says only that its senders can read their rows again. A small one gets parity anyway.
 bool is_deferred(const pb::Claim& claim, const Settings& settings) {
-  return claim.parity_deferred() && double(claim.matrix_size() / entry_bytes(claim.matrix_dtype())) >=
+  return claim.parity_deferred() && double(dense_size(claim).bytes / entry_bytes(claim.matrix_dtype())) >=
                                         std::pow(double(settings.defer_parity_from_n), 2);
 }
 
@@ -29,7 +36,7 @@ bool needs_snapshots(const pb::Claim& claim, const std::vector<Member>& workers,
   double flops_per_s = 0;
   for (const Member& worker : workers)
     flops_per_s += worker.live && !worker.draining ? kFlopsPerThread * double(worker.threads) : 0;
-  const double entries = double(size_of_tiles(claim) / entry_bytes(claim.matrix_dtype()));
+  const double entries = double(size_of_tiles(claim).bytes / entry_bytes(claim.matrix_dtype()));
   const double flops = 2.0 / 3 * std::pow(entries, 1.5) * products_per_entry(claim.matrix_dtype());
   return flops > flops_per_s * settings.max_lost_work_s;
 }
@@ -69,15 +76,16 @@ Bytes Ledger::needed(const pb::Claim& own) const {
   require(std::ranges::all_of(line.granted, holds_room, &OpenClaim::claim) &&
               std::ranges::none_of(line.waiting_ahead, holds_room, &OpenClaim::claim),
           "an upload is counted once, as granted or as waiting");
-  Bytes copies = own.matrix_size(), whole = blobs_to_come(own) + own.patch_size(), uncopied = 0;
+  StoredBytes copies = stored_size(own), whole = blobs_to_come(own) + patch_of(own);
+  Bytes uncopied = 0;
   for (const OpenClaim& upload : line.uploads())
-    copies += upload.claim.matrix_size(), whole += upload.claim.patch_size();
+    copies += stored_size(upload.claim), whole += patch_of(upload.claim);
   for (const pb::Claim& claim : line.committed)
     uncopied += claim.parity_deferred() ? claim.uncopied_size() : 0;
-  for (const auto& [bucket, size] : shared_matrices(own)) whole += size;
+  for (const auto& [bucket, size] : shared_matrices(own)) whole += StoredBytes(size);
   std::vector<pb::Claim> all = others(), without_room;
   for (const pb::Claim& claim : all)
-    (lacks_room_for_parity(claim, settings) ? copies : whole) += claim.matrix_size() / kInputPerRepairRoom;
+    (lacks_room_for_parity(claim, settings) ? copies : whole) += stored_size(claim) / kInputPerRepairRoom;
   const Bytes stored = disks.on_all(copies, Redundancy::two_copies) + uncopied + disks.on_all(whole);
 
   all.push_back(own);
@@ -94,7 +102,7 @@ Bytes Ledger::needed(const pb::Claim& own) const {
   if (!line.keeps_reserve) return stored + for_now;
   // The jobs that have room to run end first, so the same room then serves the others.
   const Bytes reserve = reserve_for(std::move(without_room));
-  const Bytes own_repair = disks.on_all(own.matrix_size() / kInputPerRepairRoom, Redundancy::two_copies);
+  const Bytes own_repair = disks.on_all(stored_size(own) / kInputPerRepairRoom, Redundancy::two_copies);
   return stored + std::max(for_now, reserve > 0 ? parity_to_come(own, false) + own_repair + reserve : 0);
 }
 
@@ -121,15 +129,15 @@ std::vector<std::string> Ledger::buckets(const pb::Claim& own, bool with_shared)
 
 std::optional<Bytes> Ledger::shortage(const pb::Claim& own, const Room& room) const {
   require(disks.count() > 0, "room is asked of some worker");
-  const Bytes lacking = needed(own) - room.stored, blobs = blobs_to_come(own);
+  const Bytes lacking = needed(own) - room.stored, blobs = blobs_to_come(own).bytes;
   if (lacking <= room.free && disks.blobs_fit(blobs, room)) return std::nullopt;
-  return std::max(disks.on_each(blobs), with_margin(lacking) / disks.count());
+  return std::max(disks.on_each(StoredBytes(blobs)), with_margin(lacking) / disks.count());
 }
 
 std::optional<Bytes> Ledger::shortage_for_parity(const pb::Claim& own, const Room& room) const {
-  Bytes size = own.matrix_size();
+  StoredBytes size = stored_size(own);
   for (const pb::Claim& other : line.committed) {
-    if (other.parity_deferred() && other.parity_granted()) size += other.matrix_size();
+    if (other.parity_deferred() && other.parity_granted()) size += stored_size(other);
   }
   const Bytes parity = disks.parity_on_each(size), wanted = parity + parity / 2;
   const auto has_it = [&](const auto& worker) { return worker.second >= wanted; };
@@ -137,7 +145,7 @@ std::optional<Bytes> Ledger::shortage_for_parity(const pb::Claim& own, const Roo
 }
 
 std::optional<Bytes> Ledger::shortage_for_copies(const pb::Claim& own, const Room& room) const {
-  const Bytes size = own.matrix_size() + own.matrix_size() / kInputPerRepairRoom;
+  const StoredBytes size = stored_size(own) + stored_size(own) / kInputPerRepairRoom;
   if (room.free + room.stored >= disks.on_all(size, Redundancy::two_copies)) return std::nullopt;
   return disks.on_each(size, Redundancy::two_copies);
 }
@@ -145,13 +153,13 @@ std::optional<Bytes> Ledger::shortage_for_copies(const pb::Claim& own, const Roo
 std::optional<Bytes> Ledger::shortage_alone(const pb::Claim& own, bool is_committed, const Room& room) const {
   const auto held_by = [this](const pb::Claim& claim, bool deferred) -> Bytes {
     const Redundancy redundancy = deferred ? Redundancy::two_copies : Redundancy::full;
-    return holds_room(claim) ? disks.on_each(claim.matrix_size(), redundancy) : 0;
+    return holds_room(claim) ? disks.on_each(stored_size(claim), redundancy) : 0;
   };
   Bytes to_be_freed = is_committed ? -held_by(own, true) : 0;
   for (const pb::Claim& claim : line.committed) to_be_freed += held_by(claim, claim.parity_deferred());
 
-  const Bytes on_each = disks.on_each(own.matrix_size() + own.patch_size() + 2 * own.rhs_size()) +
-                        disks.spill_after_minority({own.matrix_size()});
+  const Bytes on_each = disks.on_each(stored_size(own) + patch_of(own) + rhs_and_x_of(own)) +
+                        disks.spill_after_minority({dense_size(own)});
   Bytes total = 0;
   for (const Member& worker : disks.takers()) total += worker.disk_total;
   if (total < on_each * disks.count()) return 0;
@@ -169,8 +177,8 @@ bool Ledger::could_have_room(const pb::Claim& waiting, const Room& room) const {
 }
 
 bool Ledger::is_full(const pb::Claim& own, const Room& room) const {
-  const Bytes results = with({line.committed}).blobs_to_come({});
-  return disks.are_too_full_for(results + own.matrix_size() / kInputPerLastRoom, room);
+  const StoredBytes results = with({line.committed}).blobs_to_come({});
+  return disks.are_too_full_for((results + stored_size(own) / kInputPerLastRoom).bytes, room);
 }
 
 bool Ledger::holds_room_for_parity(const pb::Claim& claim) const {
@@ -185,7 +193,7 @@ bool Ledger::waits_to_run(const pb::Claim& claim) const { return claim.paused() 
 
 bool Ledger::is_stuck(const pb::Claim& own) const {
   return waits_to_run(own) && std::ranges::all_of(others(), [&](const pb::Claim& other) {
-           return !holds_room(other) || (waits_to_run(other) && other.matrix_size() >= own.matrix_size());
+           return !holds_room(other) || (waits_to_run(other) && dense_size(other) >= dense_size(own));
          });
 }
 
@@ -208,67 +216,67 @@ std::map<std::string, Bytes> Ledger::shared_matrices(const pb::Claim& own) const
 Bytes Ledger::held_by_committed() const {
   Bytes sum = 0;
   for (const pb::Claim& claim : line.committed)
-    sum += disks.on_all(claim.matrix_size() + claim.patch_size() + claim.rhs_size());
+    sum += disks.on_all(stored_size(claim) + patch_of(claim) + rhs_of(claim));
   return sum;
 }
 
 // The size of every b and x that is not stored yet.
-Bytes Ledger::blobs_to_come(const pb::Claim& own) const {
-  Bytes size = 2 * own.rhs_size();
-  for (const pb::Claim& claim : line.committed) size += claim.rhs_size();
-  for (const OpenClaim& upload : line.uploads()) size += 2 * upload.claim.rhs_size();
+StoredBytes Ledger::blobs_to_come(const pb::Claim& own) const {
+  StoredBytes size = rhs_and_x_of(own);
+  for (const pb::Claim& claim : line.committed) size += rhs_of(claim);
+  for (const OpenClaim& upload : line.uploads()) size += rhs_and_x_of(upload.claim);
   return size;
 }
 
 // A matrix whose parity is deferred seldom comes to need it, so all such share room for the largest one's.
 Bytes Ledger::parity_to_come(const pb::Claim& own, bool with_reserve) const {
-  Bytes granted = 0, largest_deferred = 0;
+  StoredBytes granted, largest_deferred;
   const auto count = [&](const pb::Claim& claim) {
-    const Bytes size = claim.matrix_size();
+    const StoredBytes size = stored_size(claim);
     lacks_room_for_parity(claim, settings) ? largest_deferred = std::max(largest_deferred, size)
                                            : granted += size;
   };
   count(own);
   for (const OpenClaim& upload : line.uploads()) count(upload.claim);
   for (const pb::Claim& claim : line.committed) {
-    if (claim.parity_deferred()) count(claim), granted += claim.shared_size();
+    if (claim.parity_deferred()) count(claim), granted += StoredBytes(claim.shared_size());
   }
-  return disks.count() * disks.parity_on_each(granted + (with_reserve ? largest_deferred : 0));
+  return disks.count() * disks.parity_on_each(granted + (with_reserve ? largest_deferred : StoredBytes()));
 }
 
 // For snapshots, and for what leaves the memory.
 Bytes Ledger::room_to_run(const std::vector<pb::Claim>& claims, bool with_snapshots) const {
   Bytes largest_rhs = 0;
-  std::vector<Bytes> all, saving;
+  std::vector<DenseBytes> all, saving;
   for (const pb::Claim& claim : claims) {
     all.push_back(size_of_tiles(claim));
     largest_rhs = std::max(largest_rhs, claim.rhs_size());
     if (with_snapshots && needs_snapshots(claim, disks.takers(), settings)) saving.push_back(all.back());
   }
   // Half of the largest job, or else whatever of the running jobs' tiles half of the workers cannot hold.
-  const Bytes spill = std::max(std::ranges::max(all) / 2, disks.most_running(all) - disks.memory() / 2);
+  const Bytes spill = std::max(std::ranges::max(all).bytes / 2, disks.most_running(all) - disks.memory() / 2);
   // See Disks::promised_on_each(). The usual share of x is counted with the blobs.
   const Bytes on_survivor = disks.spill_after_minority(all) + largest_rhs;
-  const Bytes after_minority = disks.count() * on_survivor - disks.on_all(largest_rhs);
-  return disks.on_all(disks.most_running(saving)) + std::max(spill, after_minority) +
+  const Bytes after_minority = disks.count() * on_survivor - disks.on_all(StoredBytes(largest_rhs));
+  return disks.on_all(StoredBytes(disks.most_running(saving))) + std::max(spill, after_minority) +
          disks.count() * disks.rhs_spill(largest_rhs);
 }
 
 // All that it adds to needed(), when it comes as the claimant.
 Bytes Ledger::room_to_go_dense(const pb::Claim& claim) const {
-  const Bytes parity = claim.parity_granted() ? 0 : disks.count() * disks.parity_on_each(claim.matrix_size());
-  return parity + room_to_run({claim}) + disks.on_all(2 * claim.rhs_size());
+  const Bytes parity = claim.parity_granted() ? 0 : disks.count() * disks.parity_on_each(stored_size(claim));
+  return parity + room_to_run({claim}) + disks.on_all(rhs_and_x_of(claim));
 }
 
 // What must be free now, for each to go dense once the smaller ones have ended. One that has room for its
 // parity and none to run pins its matrix, and so gives nothing back.
 std::vector<Bytes> Ledger::room_at_each_turn(std::vector<pb::Claim> claims) const {
   std::ranges::sort(claims, {},
-                    [](const pb::Claim& one) { return std::pair(one.matrix_size(), one.rhs_size()); });
+                    [](const pb::Claim& one) { return std::pair(dense_size(one), one.rhs_size()); });
   std::vector<Bytes> rooms;
   for (Bytes given_back = 0; const pb::Claim& claim : claims) {
     rooms.push_back(room_to_go_dense(claim) - given_back);
-    if (!claim.parity_granted()) given_back += disks.on_all(claim.matrix_size(), Redundancy::two_copies);
+    if (!claim.parity_granted()) given_back += disks.on_all(stored_size(claim), Redundancy::two_copies);
   }
   return rooms;
 }

@@ -88,7 +88,7 @@ struct Ledger {
   Ledger with(Line other) const { return {disks, settings, std::move(other)}; }
   std::map<std::string, Bytes> shared_matrices(const pb::Claim& own) const;
   Bytes held_by_committed() const;
-  Bytes blobs_to_come(const pb::Claim& own) const;
+  StoredBytes blobs_to_come(const pb::Claim& own) const;
   std::vector<pb::Claim> others() const;
   Bytes parity_to_come(const pb::Claim& own, bool with_reserve) const;
   Bytes room_to_run(const std::vector<pb::Claim>& claims, bool with_snapshots = true) const;

@@ -31,7 +31,7 @@ class FullSizeLedger : public testing::Test {
   }
 
   Bytes copies_of(const pb::Claim& claim) const {
-    return ledger.disks.on_all(claim.matrix_size(), store::Redundancy::two_copies);
+    return ledger.disks.on_all(store::stored_size(claim), store::Redundancy::two_copies);
   }
 
   Bytes free() const {
@@ -72,7 +72,7 @@ TEST_F(FullSizeLedger, WhateverItAdmitsCanAllGoDenseInTurnWithParityAndSnapshots
     for (; !jobs.empty(); jobs.erase(jobs.begin())) {
       const Bytes size = jobs[0].matrix_size();
       ASSERT_TRUE(could_go_dense(jobs[0]));
-      ASSERT_GE(free() + copies_of(jobs[0]), 2 * ledger.disks.on_all(size) + size / 2);
+      ASSERT_GE(free() + copies_of(jobs[0]), 2 * ledger.disks.on_all(store::StoredBytes(size)) + size / 2);
     }
   }
 }
@@ -83,7 +83,7 @@ TEST_F(FullSizeLedger, KeepsTheRoomOfAnAcknowledgedJobAndOfAnyThatIsFactoredDens
   model.set_factored_size(acknowledged.matrix_size());
   for (const pb::Claim& claim : {acknowledged, model}) {
     jobs = {claim};
-    EXPECT_GT(ledger.needed(claim_of(100)), ledger.disks.on_all(acknowledged.matrix_size()));
+    EXPECT_GT(ledger.needed(claim_of(100)), ledger.disks.on_all(store::stored_size(acknowledged)));
   }
 }
 

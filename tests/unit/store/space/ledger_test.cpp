@@ -73,9 +73,9 @@ TEST(Ledger, KeepsTheSnapshotsRoomFromALaterPin) {
   pin.set_parity_granted(true), pin.set_pins(true);
   const Ledger ledger{ledger_with().disks, settings, {{job}}};
   ASSERT_TRUE(ledger.lacks_room_to_run(job));
-  const Bytes left = ledger.needed(pin) - ledger.disks.on_all(pin.matrix_size());
-  const Bytes parity = kWorkers * ledger.disks.parity_on_each(kMatrix),
-              snapshots = ledger.disks.on_all(kMatrix);
+  const Bytes left = ledger.needed(pin) - ledger.disks.on_all(stored_size(pin));
+  const Bytes parity = kWorkers * ledger.disks.parity_on_each(StoredBytes(kMatrix)),
+              snapshots = ledger.disks.on_all(StoredBytes(kMatrix));
   EXPECT_GE(left, parity + snapshots);
 }
 
@@ -84,7 +84,8 @@ TEST(Ledger, KeepsRoomForOneDeferredParityAmongAll) {
   Ledger ledger = ledger_with({.granted = {{"one", 0, deferred}, {"two", 0, deferred}}});
   const Bytes with_parity = ledger.needed(deferred);
   ledger.line.keeps_reserve = false;
-  EXPECT_EQ(with_parity - ledger.needed(deferred), kWorkers * ledger.disks.parity_on_each(kMatrix));
+  EXPECT_EQ(with_parity - ledger.needed(deferred),
+            kWorkers * ledger.disks.parity_on_each(StoredBytes(kMatrix)));
 }
 
 TEST(Ledger, NeverNeedsLessForAnotherClaim) {
