@@ -59,8 +59,9 @@ Json next_to_get_room(const Json& moment, const store::Disks& disks) {
     if (job.at("state") == "committed") committed.push_back(claim_of(job));
     const bool has_parity = job.at("needs_parity") && job.at("state") == "ended";
     Bytes& size = held[job.at("matrix").dump()];
-    size = std::max(size, disks.on_all(job.at("matrix_bytes"),
-                                       has_parity ? store::Redundancy::full : store::Redundancy::two_copies));
+    size = std::max(
+        size, disks.on_all(store::matrix_on_disk(store::DenseBytes(job.at("matrix_bytes").get<Bytes>())),
+                           has_parity ? store::Redundancy::full : store::Redundancy::two_copies));
   }
   const std::vector<OpenClaim> line = control::fair_uploads(uploads, served);
   const auto first = std::ranges::find_if_not(line, holds_room, &OpenClaim::claim);
