@@ -1220,7 +1220,7 @@ components:
         step: {type: integer}
         steps: {type: integer}
         checkpoint_step: {type: integer}
-        fraction: {type: number, nullable: true, description: "Of the attempt's arithmetic; while uploading, of A."}
+        fraction: {type: number, nullable: true, description: "Of the attempt's arithmetic; while uploading, of A, or null in a list that had no time to measure it."}
         time_fraction: {type: number, description: "Of the attempt's time, as estimated. This is the one for a progress bar."}
         estimated_remaining_s: {$ref: "#/components/schemas/Measure"}
         estimated_start_s: {type: number, nullable: true, description: "While queued: seconds from now."}

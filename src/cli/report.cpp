@@ -18,8 +18,10 @@ std::string measure(const Json& document, const char* key) {
 }
 
 std::string progress_of(const Json& job) {
-  if (job.at("state") == "uploading")
+  if (job.at("state") == "uploading") {
+    if (!job.at("fraction").is_number()) return "`status` says how much of A has arrived";
     return fmt::format("{}% of A has arrived", int(100 * number_in(job, "fraction")));
+  }
   if (job.at("steps") == 0) return text(job, "phase");
   if (text(job, "phase").empty())
     return fmt::format("checkpoint {} of {} steps", text(job, "checkpoint_step"), text(job, "steps"));

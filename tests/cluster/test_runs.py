@@ -191,3 +191,17 @@ def test_a_run_that_is_given_to_the_senders_of_two_matrices_is_refused(script: S
     script.send(script.old.a, share="0/2").wait().checked()
     script.send(script.new.a, share="1/2").wait().checked()
     assert script.commit().wait().code != 0
+
+
+def test_a_list_says_how_much_has_arrived_of_more_uploads_than_it_measures_at_once(cluster: Cluster) -> None:
+    ids = [new_id() for _ in range(10)]
+    for job_id in ids:
+        run = cluster.run("begin", job_id).checked().stdout.strip()
+        cluster.run("upload", example="dam", n=128, id=job_id, run=run, share="0/2").checked()
+
+    def fractions() -> list[float | None]:
+        return [job["fraction"] for job in cluster.ask("list") if job["id"] in ids]
+
+    wait_until(lambda: fractions() == len(ids) * [0.5], "half of each to be listed")
+    for job_id in ids:
+        cluster.ask("cancel", job_id)

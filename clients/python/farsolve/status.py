@@ -137,7 +137,8 @@ class Status:
                             f"{self.rhs_count} right-hand side{'s' * (self.rhs_count != 1)}"),
                  ("stored at", ", ".join(self.stored_at_sites)), ("matrix", str(self.matrix))]
         if self.state == "uploading":
-            lines.append(("progress", f"{int(100 * (self.fraction or 0))}% of A has arrived"))
+            arrived = "an unknown share" if self.fraction is None else f"{int(100 * self.fraction)}%"
+            lines.append(("progress", f"{arrived} of A has arrived"))
         if self.state in ("running", "paused"):
             lines.append(("progress", f"{self.phase}: {self.activity}" if self.activity else
                           f"step {self.step} of {self.steps}"))

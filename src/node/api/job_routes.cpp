@@ -25,7 +25,8 @@ constexpr double kMaxWaitS = 30, kMaxSenderWaitS = 2;
 constexpr Index kMostSendersWaiting = 16;   // at one worker, where each takes the place of another request
 constexpr Index kMostWorkersInDetail = 32;  // unless a caller asks
 constexpr Index kMostTimelineBins = 1000;
-constexpr std::size_t kMostUploadsMeasured = 8;  // in one list
+constexpr Index kUploadsMeasuredAtOnce = 8;
+constexpr Seconds kTimeToMeasure{1};  // after which a list begins to measure no more
 constexpr char kWithheldReason[] = "its state cannot be put on record, since the workers' disks are full";
 
 // Null if the queue cannot be read.
@@ -87,17 +88,19 @@ std::string Api::matrix_to_reuse(const HttpRequest& request, const std::string& 
   return id.error().code == Code::denied ? id.value() : job_to_read(request.caller, name, worker_.jobs());
 }
 
-// The job table does not know how much of an upload has arrived.
+// The job table does not know how much of an upload has arrived, and asking takes a call to every worker. The
+// oldest come first, since their users have waited longest. The fraction of those that are left is unknown.
 void Api::measure_uploads(std::span<JobView> views) {
   std::vector<pb::Job*> uploads;
-  for (JobView& view : views | std::views::reverse) {
-    if (view.job.state() == pb::UPLOADING && uploads.size() < kMostUploadsMeasured)
-      uploads.push_back(&view.job);
+  for (JobView& view : views) {
+    if (view.job.state() == pb::UPLOADING) uploads.push_back(&view.job);
   }
-  for_each_index(std::ssize(uploads), kMostUploadsMeasured, [&](Index i) {
-    const double fraction = worker_.uploads().fraction_uploaded(*uploads[i]);
-    uploads[i]->mutable_progress()->set_fraction(fraction);
-    uploads[i]->mutable_progress()->set_time_fraction(fraction);
+  const Instant deadline = now() + kTimeToMeasure;
+  for_each_index(std::ssize(uploads), kUploadsMeasuredAtOnce, [&](Index i) {
+    pb::Progress& progress = *uploads[i]->mutable_progress();
+    if (now() > deadline) return progress.set_fraction(std::numeric_limits<double>::quiet_NaN());
+    progress.set_fraction(worker_.uploads().fraction_uploaded(*uploads[i]));
+    progress.set_time_fraction(progress.fraction());
   }).value();
 }
 
