@@ -56,7 +56,7 @@ add_layer(src/net/paths USES core)
 add_layer(src/net USES tls pacing paths)
 add_layer(src/store FOLDERS coding space local remote repair . USES core)
 add_layer(src/sandbox USES core PkgConfig::seccomp)
-add_layer(src/matrix FOLDERS models patches sources . USES numeric store sandbox)
+add_layer(src/matrix FOLDERS manifest models patches sources . USES numeric store sandbox)
 add_layer(src/control FOLDERS etcd voter membership matrices jobs accounts USES net PkgConfig::grpc)
 add_layer(src/scheduler USES lu control)
 add_layer(src/job FOLDERS protocol group passes worker/session worker/dense worker/low_rank worker

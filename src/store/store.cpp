@@ -1,13 +1,13 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "store/coding/block_name.hpp"
 #include "store/store_parts.hpp"
 
 namespace farsolve::store {
 namespace {
 
 constexpr std::size_t kLongestBucketName = 1024;
-constexpr std::size_t kDigestSize = 32;
 constexpr Seconds kTimeToReport{12};
 
 // To this worker itself: the store may need it again after its drain has ended. Throws Failure.
@@ -54,7 +54,7 @@ Status Store::for_whole_cluster(const std::function<void()>& body) {
 Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& home_site,
                            const std::string& home_worker, Redundancy redundancy, Precedence precedence,
                            std::optional<std::uint64_t> checksum) {
-  if (id.bucket.empty() || id.bucket.size() > kLongestBucketName || id.digest.size() != kDigestSize) {
+  if (id.bucket.empty() || id.bucket.size() > kLongestBucketName || !is_block_name(id.digest)) {
     return error(Code::invalid, "a block needs a bucket's name and a SHA-256 digest");
   }
   parts_->eraser.revoke(id);
@@ -129,17 +129,19 @@ bool Store::has_piece_of(const std::string& bucket, Index index) const {
   return next && next->index == index;
 }
 
-Bytes Store::size_at_home(const std::string& bucket) const {
-  Bytes size = 0;
+std::vector<Index> Store::blocks_at_home(const std::string& bucket) const {
+  std::vector<Index> indices;
   parts_->local_store.for_each(bucket, [&](const LocalStore::Key& key, const Label& label) {
-    if (key.shape.whole() && label.home) size += label.block_size;
+    if (key.shape.whole() && label.home) indices.push_back(key.index);
   });
-  return size;
+  return indices;
 }
 
-std::optional<BlockId> Store::whole_copy_of(const std::string& bucket, Index index) const {
+std::optional<BlockId> Store::whole_copy_of(const std::string& bucket, Index index,
+                                            std::optional<std::string_view> like) const {
   std::optional key = LocalStore::Key{index};
   while ((key = parts_->local_store.key_after(bucket, key)) && key->index == index) {
+    if (like && content_of(key->digest) != content_of(*like)) continue;
     if (const BlockId id{bucket, index, key->digest}; has_whole_copy(id)) return id;
   }
   return std::nullopt;
@@ -150,7 +152,7 @@ bool Store::has_whole_copy(const BlockId& id) const { return parts_->local_store
 bool Store::has_other_version(const BlockId& id) const {
   std::optional key = LocalStore::Key{id.index};
   while ((key = parts_->local_store.key_after(id.bucket, key)) && key->index == id.index) {
-    if (key->digest != id.digest) return true;
+    if (content_of(key->digest) != content_of(id.digest)) return true;
   }
   return false;
 }

@@ -60,12 +60,13 @@ class Store {
   // Never waits.
   bool has_piece_of(const std::string& bucket, Index index) const;
   bool has_whole_copy(const BlockId& id) const;
-  // Whether it has a piece of a block with this index and another digest.
+  // Whether it has a piece of a block with this index and another content: see block_name.hpp.
   bool has_other_version(const BlockId& id) const;
-  // Some block with this index, of which this worker has a whole copy.
-  std::optional<BlockId> whole_copy_of(const std::string& bucket, Index index) const;
-  // Of the bucket's blocks whose home copy is on this disk. Never waits.
-  Bytes size_at_home(const std::string& bucket) const;
+  // Some block with this index, of which this worker has a whole copy. It has the content of the name `like`.
+  std::optional<BlockId> whole_copy_of(const std::string& bucket, Index index,
+                                       std::optional<std::string_view> like = {}) const;
+  // The indices of the bucket's blocks whose home copy is on this disk. Never waits.
+  std::vector<Index> blocks_at_home(const std::string& bucket) const;
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.
   // Silent workers get the whole failure timeout unless the blocks have parity to spare for them.
   Result<std::vector<Holding>> inventory(const std::string& bucket, Redundancy expected = Redundancy::full,
@@ -88,7 +89,7 @@ class Store {
   // those count in Holding::wan_bytes.
   Result<std::vector<Holding>> protect(const std::string& bucket, const std::vector<Digest>& digests,
                                        Redundancy redundancy = Redundancy::full, Bytes* wan_bytes = nullptr);
-  // The same for any of a bucket's blocks.
+  // The same for any of a bucket's blocks. In both, a block with the same content does for one that is gone.
   Result<std::vector<Holding>> protect_blocks(const std::string& bucket, const std::vector<BlockId>& blocks,
                                               Redundancy redundancy, Bytes* wan_bytes = nullptr);
   // Best effort, for blocks that have been superseded.

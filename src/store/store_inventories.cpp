@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "store/coding/block_name.hpp"
 #include "store/store_parts.hpp"
 
 namespace farsolve::store {
@@ -51,6 +52,24 @@ Result<std::vector<BlockId>> unprotected(const Inventory& found, const std::vect
       return error(Code::unavailable, "too few of the workers that hold {} answer", describe(id));
     }
     if (!health->second.is_protected(*found.cluster_map, purpose_of(redundancy))) blocks.push_back(id);
+  }
+  return blocks;
+}
+
+// For each that cannot be read, the safest one with the same content that can.
+std::vector<BlockId> with_stand_ins(std::vector<BlockId> blocks, const Inventory& found) {
+  for (BlockId& id : blocks) {
+    const auto own = found.block_health.find(id);
+    if (own != found.block_health.end() && own->second.is_readable()) continue;
+    const BlockId content{id.bucket, id.index, Digest(content_of(id.digest))};
+    std::optional<Index> most;
+    for (auto other = found.block_health.lower_bound(content);
+         other != found.block_health.end() && other->first.index == content.index &&
+         content_of(other->first.digest) == content.digest;
+         ++other) {
+      if (other->second.is_readable() && most < other->second.tolerance())
+        id = other->first, most = other->second.tolerance();
+    }
   }
   return blocks;
 }
@@ -132,7 +151,7 @@ Result<std::vector<Holding>> Store::protect_blocks(const std::string& bucket,
   for (int round = 0, copy_rounds = 0; round < kProtectRounds;) {
     const Inventory found =
         take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
-    const auto wanting = unprotected(found, blocks, redundancy);
+    const auto wanting = unprotected(found, with_stand_ins(blocks, found), redundancy);
     if (!wanting) return wanting.error();
     if (wanting->empty()) return holdings(found);
     if (!repaired && round > 1) return repaired.error();

@@ -57,10 +57,11 @@ std::shared_ptr<const matrix::Source> open_source(const Services& services, matr
   if (plan.matrix().has_computed())
     return matrix::computed_source(services.models, plan.matrix().computed(), std::move(shape),
                                    referee_of(services, plan));
-  if (plan.matrix().has_patched())
-    return matrix::patched_source(services.patch_reader, plan.matrix(), std::move(shape),
-                                  plan.patch_holders());
-  return matrix::stored_source(services.store, std::move(shape), holder_finder(services, plan));
+  if (!plan.matrix().has_patched())
+    return matrix::stored_source(services.store, std::move(shape), holder_finder(services, plan));
+  shape.n = plan.matrix().patched().root_n();
+  return matrix::patched_source(matrix::stored_source(services.store, std::move(shape)),
+                                services.patch_reader, plan.matrix(), plan.patch_holders());
 }
 
 std::shared_ptr<const matrix::Source> open_source(const Services& services, const pb::Job& job,

@@ -2,7 +2,6 @@
 
 #include "core/validation.hpp"
 #include "matrix/patches/changes.hpp"
-#include "matrix/sources/stored.hpp"
 
 namespace farsolve::matrix {
 namespace {
@@ -18,14 +17,13 @@ Shape named_for(Shape shape, const pb::PatchedMatrix& patched) {
 
 class PatchedSource final : public Source {
  public:
-  PatchedSource(PatchReader& reader, const pb::StoredMatrix& matrix, const Shape& shape,
-                const pb::PatchHolders& holders)
+  PatchedSource(std::shared_ptr<const Source> root, PatchReader& reader, const pb::StoredMatrix& matrix,
+                const Shape& shape, const pb::PatchHolders& holders)
       : reader_(reader),
         matrix_(matrix),
         holders_(holders),
         shape_(named_for(shape, matrix.patched())),
-        root_(stored_source(reader.store(),
-                            {shape.bucket, matrix.patched().root_n(), shape.rows_per_part, shape.dtype})),
+        root_(std::move(root)),
         room_(reader.directory().self().memory / kMemoryPerKept) {
     validate(is_below(root_->shape().n - 1, shape.n), "patches make no matrix smaller");
   }
@@ -199,11 +197,13 @@ class PatchedSource final : public Source {
 
 }  // namespace
 
-std::shared_ptr<const Source> patched_source(PatchReader& reader, const pb::StoredMatrix& matrix, Shape shape,
+std::shared_ptr<const Source> patched_source(std::shared_ptr<const Source> root, PatchReader& reader,
+                                             const pb::StoredMatrix& matrix,
                                              const pb::PatchHolders& holders) {
   validate(!matrix.patched().patches().empty(), "a patched matrix has a patch");
+  Shape shape = root->shape();
   shape.n = matrix.patched().patches().rbegin()->n();
-  return std::make_shared<PatchedSource>(reader, matrix, shape, holders);
+  return std::make_shared<PatchedSource>(std::move(root), reader, matrix, shape, holders);
 }
 
 void add_appended_parts(const Shape& shape, std::vector<Part>& parts) {

@@ -27,7 +27,7 @@ struct Shape {
 
 struct Part {
   Index index = 0;
-  Digest digest;
+  Digest digest;                     // the name of its block, or its raw digest if none has been seen
   std::vector<std::string> holders;  // that can give it without the network, the best first
 };
 

@@ -8,6 +8,7 @@
 #include "core/api/run.hpp"
 #include "core/digest_lanes.hpp"
 #include "core/probe.hpp"
+#include "matrix/manifest/codec.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/pieces/homes.hpp"
@@ -64,9 +65,16 @@ Result<pb::Upload> upload_or_latest(const pb::Job& job, const std::optional<std:
 }
 
 bool has_two_versions_of_a_part(store::Store& store, const std::string& bucket) {
-  const auto sorted = store.inventory(bucket, store::Redundancy::two_copies, store::Pin::no).value();
+  const auto sorted = matrix::one_form_of_each(
+      store.inventory(bucket, store::Redundancy::two_copies, store::Pin::no).value());
   const auto part_of = [](const store::Holding& holding) { return holding.id.index; };
   return std::ranges::adjacent_find(sorted, {}, part_of) != sorted.end();
+}
+
+matrix::PartToStore form_to_store(const std::string& kind, const MatrixParts& parts, const Part& part) {
+  if (kind != "matrix") return {{part.digest, part.digest, part.bytes.size()}, part.bytes};
+  return matrix::encode_part({parts.first_row(part.index), parts.rows(part.index), parts.n, parts.dtype},
+                             part.digest, part.bytes);
 }
 
 }  // namespace
@@ -256,8 +264,10 @@ store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, cons
 
   if (kind != "rhs") note_rounding(to, part);  // first, since a part that is stored is not sent again
   const store::Redundancy redundancy = redundancy_for(job, kind, to.upload.number);
-  const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy,
-                                  store::Precedence::usual, part.checksum);
+  const auto [stored, bytes] = form_to_store(kind, to.upload.parts, part);
+  const auto receipt =
+      store_.put({block.bucket, block.index, stored.block}, bytes, home_site, home_worker, redundancy,
+                 store::Precedence::usual, stored.form == matrix::Form::raw ? part.checksum : std::nullopt);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(stall(job, to.upload.number));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
   hold_to_quota(to, part.bytes.size());
@@ -423,8 +433,10 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::opti
       std::vector<store::BlockId> parts;
       const store::Redundancy redundancy = redundancy_for(job, kind, upload->number());
       const std::string bucket = bucket_of(job, kind, upload->number());
-      for (const store::Holding& holding : store_.inventory(bucket, redundancy, pin_for(job)).value()) {
-        if (holding.has(redundancy)) parts.push_back(holding.id);
+      for (const store::Holding& holding :
+           matrix::one_form_of_each(store_.inventory(bucket, redundancy, pin_for(job)).value())) {
+        if (holding.has(redundancy))
+          parts.push_back({bucket, holding.id.index, matrix::raw_digest_of(holding.id.digest)});
       }
       return parts;
     };

@@ -3,6 +3,7 @@
 #include "core/api/part_assembly.hpp"
 #include "core/api/run.hpp"
 #include "core/validation.hpp"
+#include "matrix/sources/stored.hpp"
 #include "node/jobs/shape.hpp"
 #include "node/pieces/assembler.hpp"
 #include "node/pieces/homes.hpp"
@@ -78,7 +79,8 @@ bool Shares::part_has_pieces(const pb::ComparePieces& question, const Buffer& he
   for (const PieceRecord& header : pieces)
     validate(header.piece().part(parts) == question.part(), "pieces are of the part that they are held to");
   const auto permit = reading_.acquire();
-  const Buffer bytes = store_.get({question.bucket(), question.part(), question.digest()}).value();
+  const Buffer bytes =
+      matrix::read_part(store_, parts, {question.bucket(), question.part(), question.digest()}).value();
   bool all = bytes.size() == parts.size(question.part());
   offload(Lane::io, [&] { all = all && pieces_not_in(bytes, parts, pieces).empty(); });
   return all;

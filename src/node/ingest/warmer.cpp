@@ -45,7 +45,9 @@ void Warmer::keep_warm() {
     const auto furthest =
         std::ranges::max_element(matrices_, {}, [](const auto& entry) { return entry.second.parts.size(); });
     for (const store::BlockId& part : std::set(furthest->second.parts)) {
-      if (!store_.has_jobs()) store_.read_ahead(part);
+      if (store_.has_jobs()) continue;
+      if (const auto block = store_.whole_copy_of(part.bucket, part.index, part.digest))
+        store_.read_ahead(*block);
     }
     if (store_.has_jobs() || memory_is_short()) {
       idle_buffers = nullptr;

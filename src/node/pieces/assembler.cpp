@@ -8,6 +8,8 @@
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "matrix/manifest/manifest.hpp"
+#include "matrix/sources/stored.hpp"
 #include "node/jobs/taking_parts.hpp"
 #include "node/pieces/homes.hpp"
 #include "node/pieces/part_gathering.hpp"
@@ -295,7 +297,7 @@ void Assembler::store_if_other_version(const UploadKey& upload, Index part,
   const auto stored = store_.whole_copy_of(upload.bucket(), part);
   if (!stored) return;
   const auto permit = memory_.acquire(std::max(upload.parts.size(part), kLeastPartCost));
-  const Result<Buffer> earlier = store_.get(*stored);
+  const Result<Buffer> earlier = matrix::read_part(store_, upload.parts, *stored);
   if (!earlier) throw Failure({Code::unavailable, earlier.error().message});
   Buffer bytes;
   Digest digest;
@@ -363,7 +365,8 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
   const Digest& digest = gathered.outcome.digest();
   if (digest.empty()) return gathered.outcome;
 
-  if (std::ranges::count(request.stored(), digest, &pb::AssemblePart::Stored::digest) == 0)
+  const auto raw_digest = [](const auto& stored) { return matrix::raw_digest_of(stored.digest()); };
+  if (std::ranges::count(request.stored(), digest, raw_digest) == 0)
     store_part_(upload, part, digest, gathered.bytes, gathered.checksum);
   probe(request.holders().empty() ? "node.part_assembled" : "node.part_gathered");
   std::set<std::string> holders = progress_[upload.name()][part].backups;
@@ -415,7 +418,10 @@ pb::Arrivals Assembler::arrivals(const UploadKey& upload) {
   const std::vector<Index> homes = deal_homes(directory_.workers(), upload.parts);
   const std::string bucket = upload.bucket();
   pb::Arrivals reply;
-  reply.set_arrived(store_.size_at_home(bucket) / entry_bytes(upload.parts.dtype));
+  for (const Index part : store_.blocks_at_home(bucket)) {
+    if (is_below(part, upload.parts.count()))
+      reply.set_arrived(reply.arrived() + upload.parts.rows(part) * upload.parts.n);
+  }
   for (Index slot = 0; slot < std::ssize(homes); ++slot) {
     if (workers[homes[slot]].name != directory_.self().name) continue;
     for (Index part = slot; part < upload.parts.count(); part += std::ssize(homes)) {

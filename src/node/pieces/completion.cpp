@@ -2,6 +2,7 @@
 
 #include "core/api/part_assembly.hpp"
 #include "core/validation.hpp"
+#include "matrix/manifest/manifest.hpp"
 #include "node/pieces/stripe_mender.hpp"
 
 namespace farsolve::node {
@@ -12,14 +13,14 @@ constexpr Index kPartsAtOnce = 128;
 // Enough to tell the sender what is wrong.
 constexpr std::size_t kMostFaultyParts = 512;
 
-// What is stored of each part: one block for each digest. One without whole copies is of unknown size.
+// What is stored of each part: one block for each raw digest.
 std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& bucket,
                                                          const MatrixParts& parts,
                                                          store::Redundancy expected) {
   std::vector<std::vector<store::Holding>> versions(parts.count());
-  for (store::Holding& holding : store.inventory(bucket, expected).value()) {
+  for (store::Holding& holding : matrix::one_form_of_each(store.inventory(bucket, expected).value())) {
     const Index part = holding.id.index;
-    if (is_below(part, parts.count()) && (holding.holders.empty() || holding.size == parts.size(part)))
+    if (is_below(part, parts.count()) && matrix::may_be_part(holding, parts.size(part)))
       versions[part].push_back(std::move(holding));
   }
   return versions;
@@ -93,7 +94,7 @@ class Round {
       } else if (stored_[part].empty()) {
         note_whole(gaps_, part);
       } else {
-        digests_[part] = stored_[part].front().id.digest;
+        digests_[part] = matrix::raw_digest_of(stored_[part].front().id.digest);
       }
     }
     const std::size_t enough = gaps_.parts.size() + kMostFaultyParts;

@@ -3,6 +3,7 @@
 #include "core/api/part_assembly.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "matrix/sources/stored.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -128,8 +129,9 @@ class Gathering {
   }
 
   void add_stored(const pb::AssemblePart::Stored& stored) {
-    const Result<Buffer> bytes = sources_.store.get({upload_.bucket(), request_.part(), stored.digest()},
-                                                    {stored.holders().begin(), stored.holders().end()});
+    const Result<Buffer> bytes =
+        matrix::read_part(sources_.store, upload_.parts, {upload_.bucket(), request_.part(), stored.digest()},
+                          {stored.holders().begin(), stored.holders().end()});
     if (!bytes) throw Failure({Code::unavailable, bytes.error().message});
     validate(bytes->size() == upload_.parts.size(request_.part()), "an upload has parts of one shape");
     offload(Lane::io, [&] {

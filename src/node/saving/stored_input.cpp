@@ -10,6 +10,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "job/coordinator/record/missing_input.hpp"
+#include "matrix/manifest/manifest.hpp"
 #include "matrix/patches/chain.hpp"
 
 namespace farsolve::node {
@@ -19,12 +20,6 @@ namespace {
 // workers.
 constexpr double kNearlyAll = 0.75;
 constexpr Index kPatchesAtOnce = 16;
-
-// A block that has lost its whole copies is of unknown size until it has been protected again.
-bool may_be_part(const store::Holding& holding, const std::vector<Bytes>& sizes) {
-  return is_below(holding.id.index, std::ssize(sizes)) &&
-         (holding.holders.empty() || holding.size == sizes[holding.id.index]);
-}
 
 std::vector<Bytes> sizes_of(const MatrixParts& parts) {
   std::vector<Bytes> sizes;
@@ -36,13 +31,15 @@ std::vector<Bytes> sizes_of(const MatrixParts& parts) {
 struct Array {
   std::string name;
   std::string bucket;
-  std::vector<Bytes> sizes;
+  std::vector<Bytes> sizes;  // both are of the raw form
   std::vector<Digest> digests;
   bool shared = false;  // the client will not send it again, as when it belongs to another job
   store::Redundancy redundancy = store::Redundancy::full;
 
   bool names(const store::Holding& holding) const {
-    return may_be_part(holding, sizes) && holding.id.digest == digests[holding.id.index];
+    const Index index = holding.id.index;
+    return is_below(index, std::ssize(sizes)) && matrix::may_be_part(holding, sizes[index]) &&
+           matrix::raw_digest_of(holding.id.digest) == digests[index];
   }
 };
 
@@ -215,7 +212,8 @@ class InputCheck {
     }
     if (!unseen.empty()) probe("node.parts_taken_on_trust");
     for (const Index part : unseen) input_.uncopied_size += array.sizes[part];
-    for (const store::Holding& holding : glimpse.holdings) account_for(array, holding);
+    for (const store::Holding& holding : matrix::one_form_of_each(glimpse.holdings))
+      account_for(array, holding);
   }
 
   static Error not_stored(const Array& array, const std::vector<Index>& parts) {
@@ -258,7 +256,7 @@ class InputCheck {
     }
     if (const auto wanting = unprotected(array, holdings); !wanting.empty())
       throw Failure(not_stored(array, wanting));
-    for (const store::Holding& holding : holdings) account_for(array, holding);
+    for (const store::Holding& holding : matrix::one_form_of_each(holdings)) account_for(array, holding);
   }
 
   // Two holders can be out of reach for good and still be listed as live.

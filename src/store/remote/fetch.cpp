@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "store/coding/block_name.hpp"
 #include "store/coding/plan.hpp"
 #include "store/remote/inventory.hpp"
 
@@ -127,7 +128,7 @@ std::optional<LoadedPiece> Fetcher::rebuild(const BlockId& id, const std::vector
   }
   Buffer block;
   offload(Lane::io, [&] { block = decode(by_number, size); });
-  if (digest_of(block) != id.digest) {
+  if (digest_of(block) != own_digest_of(id.digest)) {
     probe("store.rebuilt_block_rejected");
     return std::nullopt;
   }

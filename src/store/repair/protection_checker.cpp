@@ -4,6 +4,7 @@
 
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
+#include "store/coding/block_name.hpp"
 #include "store/repair/trimmer.hpp"
 
 namespace farsolve::store {
@@ -269,7 +270,7 @@ void ProtectionChecker::note(const std::string& bucket, const Inventory& found, 
     // What may be trimmed at any moment is not counted on.
     const Index tolerance =
         has_surplus(health, *found.cluster_map) ? finding->wanted_tolerance : health.tolerance();
-    finding->readable.push_back({id.index, checksum(id.digest), std::max<Index>(0, tolerance),
+    finding->readable.push_back({id.index, checksum(content_of(id.digest)), std::max<Index>(0, tolerance),
                                  health.is_protected(*found.cluster_map)});
   }
 }

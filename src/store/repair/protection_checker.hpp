@@ -34,7 +34,7 @@ class ProtectionChecker {
  private:
   struct Block {
     Index index;
-    std::uint64_t digest;  // its checksum
+    std::uint64_t digest;  // the checksum of its content's
     Index tolerance;
     bool is_protected;
   };

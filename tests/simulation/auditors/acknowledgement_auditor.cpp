@@ -43,7 +43,7 @@ void AcknowledgementAuditor::note_copies(const pb::Job& job) {
     std::set<std::string>& sites = sites_[job.id()][part];
     for (const world::Node* machine : cluster_.workers()) {
       node::Worker* worker = sites.size() < 2 ? cluster_.process(*machine) : nullptr;
-      if (worker && worker->store().has_whole_copy({job.matrix().bucket(), part, digests[part]}))
+      if (worker && worker->store().whole_copy_of(job.matrix().bucket(), part, digests[part]))
         sites.insert(machine->site());
     }
   }

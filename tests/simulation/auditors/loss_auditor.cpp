@@ -90,7 +90,10 @@ bool LossAuditor::lacks_a_part(const pb::Job& job, const FaultBudget::Nodes& wor
   const std::vector<Digest>& digests = scenario_.system_with_matrix_of(job).part_digests;
   return std::ranges::any_of(std::views::iota(Index(0), std::ssize(digests)), [&](Index part) {
     return std::ranges::none_of(workers, [&](const world::Node* worker) {
-      return cluster_.process(*worker)->store().has_whole_copy({job.matrix().bucket(), part, digests[part]});
+      return cluster_.process(*worker)
+          ->store()
+          .whole_copy_of(job.matrix().bucket(), part, digests[part])
+          .has_value();
     });
   });
 }

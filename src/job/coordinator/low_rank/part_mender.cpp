@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "farsolve/parts.pb.h"
+#include "matrix/manifest/manifest.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -94,6 +95,8 @@ void PartMender::watch(const Member& worker) {
     for (const wire::StoredBlock& found : reply->message.parts()) {
       if (!missing_.contains(found.index())) continue;
       PlacedPart part = matrix_.parts()[found.index()];
+      if (matrix::raw_digest_of(found.digest()) != matrix::raw_digest_of(part.block.digest())) continue;
+      part.block.set_digest(found.digest());
       assign(part.block.mutable_holders(), std::array{worker.name});
       if (!is_outside()) {
         matrix_.move({part.block, {*id}});

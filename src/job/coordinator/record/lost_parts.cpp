@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "core/repeated_field.hpp"
 #include "job/coordinator/record/part_request.hpp"
+#include "matrix/manifest/manifest.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -41,9 +42,13 @@ class LostParts {
   // Returns whether it has found some.
   bool look() {
     const std::size_t before = lost_.size();
-    for (const store::Holding& holding : services_.store.glimpse(job_.matrix().bucket()).holdings) {
+    for (const store::Holding& holding :
+         matrix::one_form_of_each(services_.store.glimpse(job_.matrix().bucket()).holdings)) {
       const Index index = holding.id.index;
-      if (!lost_.contains(index) || parts_[index].digest() != holding.id.digest) continue;
+      if (!lost_.contains(index) ||
+          matrix::raw_digest_of(parts_[index].digest()) != matrix::raw_digest_of(holding.id.digest))
+        continue;
+      parts_[index].set_digest(holding.id.digest);
       lost_.erase(index);
       assign(parts_[index].mutable_holders(), holding.holders);
       if (!holding.holders.empty() && !is_held_in_group(parts_[index])) outside_.push_back(holding);

@@ -7,7 +7,9 @@
 #include "control/jobs/matrix_use.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/parts.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "core/runtime/fiber.hpp"
+#include "matrix/manifest/manifest.hpp"
 #include "matrix/patches/chain.hpp"
 
 namespace farsolve::job {
@@ -60,10 +62,14 @@ MissingInput find_missing_input(store::Store& store, const pb::Job& job) {
   const auto check_matrix = [&] {
     if (const pb::Blob& file = job.matrix().computed().file(); job.matrix().has_computed())
       return void(missing.manifest = !unreadable(store, file.bucket(), file.digests()).empty());
-    const auto manifest = store.get_blob(job.matrix().manifest());
-    missing.manifest = !manifest;
-    if (manifest)
-      missing.matrix_parts = unreadable(store, job.matrix().bucket(), digests_in(manifest->view()));
+    auto read = capture([&] { return matrix::Manifest::read(store, job.matrix(), root_order(job)); });
+    missing.manifest = !read;
+    if (!read) return;
+    matrix::Manifest manifest = std::move(read).value();
+    manifest.locate(store.inventory(job.matrix().bucket()).value());
+    for (Index part = 0; part < std::ssize(manifest.parts); ++part) {
+      if (!manifest.parts[part].is_found) missing.matrix_parts.push_back(part);
+    }
   };
   side_by_side(check_matrix,
                [&] { missing.rhs_parts = unreadable(store, job.rhs().bucket(), job.rhs().digests()); });

@@ -24,7 +24,8 @@ wire::AwaitParts await_parts(const store::Store& store, const wire::AwaitParts& 
   wire::AwaitParts found;
   for (const Instant end = now() + kLongestWait;; sleep_for(kBetweenLooks)) {
     for (const wire::StoredBlock& part : request.parts()) {
-      if (store.has_whole_copy({request.bucket(), part.index(), part.digest()})) *found.add_parts() = part;
+      if (const auto block = store.whole_copy_of(request.bucket(), part.index(), part.digest()))
+        (*found.add_parts() = part).set_digest(block->digest);
     }
     if (!found.parts().empty() || now() >= end) return found;
   }
