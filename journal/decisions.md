@@ -352,3 +352,4 @@
 - 3640 [A solve in one process](3640-a-solve-in-one-process.md)
 - 3670 [The order for coding comes from 384 rows and 384 columns](3670-an-order-from-sampled-rows-and-columns.md)
 - 3671 [A matrix's identity is a keyed sum of its entries and their places](3671-a-matrix-is-a-keyed-sum.md)
+- 3150 [A block's name says what it holds](3150-a-blocks-name-says-what-it-holds.md)
