@@ -4,6 +4,7 @@ import hashlib
 import http.client
 import select
 import socket
+import struct
 import threading
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -101,6 +102,32 @@ def test_what_has_arrived_of_a_body_is_its_senders_alone_and_still_checked(clust
         assert {send_rest(sender, offset, rest) for offset in (-1, "half", 2**63 - 1)} == {400}
         assert (send_rest(sender, 30_000, rest), arrived(sender)) == (status, 0)
     sender.ask("delete", "cut")
+
+
+def test_records_that_were_cut_never_join_another_jobs_or_runs_under_the_same_name(cluster: Cluster) -> None:
+    def record(row: int, *entries: float) -> bytes:
+        rest = struct.pack("<7q2d", row, 1, 0, 2, 2, 2, 0, *entries)
+        return hashlib.sha256(rest).digest() + rest
+
+    def target_of(job: str) -> str:
+        run = sender.request("POST", f"/v1/jobs/{job}/runs").json["run"]
+        assert sender.request("PUT", f"/v1/jobs/{job}", {"run": run, "n": 2}).status == 200
+        return f"/v1/jobs/{job}/pieces?n=2&run={run}"
+
+    sender, first, second = cluster.add_user("reuses-names"), record(0, 1, 2), record(1, 0, 4)
+    other_job, other_run, target = target_of("other-cut"), target_of("records-cut"), target_of("records-cut")
+    with sender.connect(VIA) as left_open:
+        left_open.sendall(f"PUT {target} HTTP/1.1\r\nAuthorization: Bearer {sender.token}\r\n"
+                          "Transfer-Name: b\r\nExpect: 100-continue\r\n"
+                          f"Content-Length: {len(first + second)}\r\n\r\n".encode())
+        assert left_open.recv(4096).startswith(b"HTTP/1.1 100")
+        left_open.sendall(first)
+        assert sender.request("GET", "/v1/transfers/b", via=VIA).json["arrived"] == len(first)
+    headers = {"Transfer-Name": "b", "Transfer-Offset": str(len(first))}
+    assert [sender.request("PUT", each, second, via=VIA, headers=headers).status
+            for each in (other_job, other_run, target)] == [503, 503, 200]
+    for job in "other-cut", "records-cut":
+        sender.ask("delete", job)
 
 
 def test_head_gets_the_head_of_get_and_the_connection_serves_on(cluster: Cluster) -> None:

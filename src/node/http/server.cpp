@@ -127,6 +127,13 @@ Result<Head> take_head(std::string& bytes) {
               .range_from = count_in(header[http::field::range], "bytes=", "-")};
 }
 
+// A digest does not cover every body whole: each record of pieces has its own. The rest of the query may change
+// when a request is repeated.
+std::string destination_of(const HttpRequest& request) {
+  const auto run = request.query.find("run");
+  return fmt::format("{}?{}", fmt::join(request.path, "/"), run == request.query.end() ? "" : run->second);
+}
+
 // What all connections share.
 struct ServerContext {
   const HttpServer::Handler handler;
@@ -186,7 +193,7 @@ class Connection {
                           .content_length = head->body_offset + unread_,
                           .range_from = head->range_from};
       std::shared_ptr<void> announced;
-      request.read_body = [&] { return read_body(head.value()); };
+      request.read_body = [&] { return read_body(head.value(), destination_of(request)); };
       request.arrived_of = [this](const std::string& name) {
         return server_context_.transfers.arrived({user_, name});
       };
@@ -222,9 +229,9 @@ class Connection {
     }
   }
 
-  Buffer read_body(const Head& head) {
+  Buffer read_body(const Head& head, const std::string& destination) {
     const Transfers::Source source{[this](const Buffer& into) { return fill(into, deadline_for_body()); },
-                                   [this] { waiter_.interrupt(); }};
+                                   [this] { waiter_.interrupt(); }, destination};
     if (head.body_offset > 0 || (is_known() && !head.body_name.empty())) {
       const auto body = server_context_.transfers.receive({user_, head.body_name}, head.body_offset + unread_,
                                                           head.body_offset, source);

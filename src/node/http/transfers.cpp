@@ -37,7 +37,10 @@ Bytes Transfers::stop(const Key& key) {
 }
 
 std::optional<Buffer> Transfers::receive(const Key& key, Bytes size, Bytes offset, const Source& source) {
-  if (stop(key) < offset || (offset > 0 && kept_.at(key).body.size() != size))
+  const auto fits = [&](const Beginning& kept) {
+    return kept.body.size() == size && kept.destination == source.destination;
+  };
+  if (stop(key) < offset || (offset > 0 && !fits(kept_.at(key))))
     throw Failure(
         error(Code::unavailable, "this worker lacks the body's first {} bytes; send it all", offset));
   const auto earlier = kept_.extract(key);
@@ -49,7 +52,7 @@ std::optional<Buffer> Transfers::receive(const Key& key, Bytes size, Bytes offse
   const std::shared_ptr<void> at_exit(nullptr, [&](void*) { arriving_.erase(key), changed_.notify(); });
   const std::optional<Bytes> cut_after = source.fill(body.slice(offset, size - offset));
   if (!cut_after) return body;
-  if (offset + *cut_after > 0) keep(key, {body, offset + *cut_after, now()});
+  if (offset + *cut_after > 0) keep(key, {body, offset + *cut_after, now(), source.destination});
   return std::nullopt;
 }
 

@@ -22,6 +22,7 @@ class Transfers {
     // Returns how much of `into` it has filled, if the connection was cut.
     std::function<std::optional<Bytes>(const Buffer& into)> fill;
     std::function<void()> interrupt;  // cuts it
+    std::string destination = {};     // a beginning goes on only to where it was going
   };
 
   // A body above the capacity has it to itself.
@@ -43,6 +44,7 @@ class Transfers {
     Buffer body;
     Bytes arrived = 0;
     Instant cut_at = {};
+    std::string destination;
 
     Bytes cost() const;
   };
