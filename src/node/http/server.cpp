@@ -127,8 +127,8 @@ Result<Head> take_head(std::string& bytes) {
               .range_from = count_in(header[http::field::range], "bytes=", "-")};
 }
 
-// A digest does not cover every body whole: each record of pieces has its own. The rest of the query may change
-// when a request is repeated.
+// A digest does not cover every body whole: each record of pieces has its own. The rest of the query may
+// change when a request is repeated.
 std::string destination_of(const HttpRequest& request) {
   const auto run = request.query.find("run");
   return fmt::format("{}?{}", fmt::join(request.path, "/"), run == request.query.end() ? "" : run->second);
