@@ -9,7 +9,7 @@ from pathlib import Path
 import c_library as c
 import numpy as np
 import pytest
-from common import ROOT, TAKEN, Example, NewCluster
+from common import ROOT, TAKEN, Example, NewCluster, wait_until_it_serves
 
 import farsolve
 from farsolve_lab import Cluster, System, issued, wait_until
@@ -149,6 +149,8 @@ def test_an_answer_outlives_its_sender_and_a_part_and_is_no_acknowledgement(new_
     release_all()
     cluster.restart(*holders)
     assert not cluster.finish("job", system)["acknowledged"]
+    for holder in holders:  # with no voter's disk, one that has not joined again takes an operator
+        wait_until_it_serves(cluster, holder)
     cluster.wipe(*cluster.voters())
     cluster.restart(*cluster.voters())
     job = cluster.finish("job", system)

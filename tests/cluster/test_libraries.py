@@ -72,7 +72,9 @@ def test_an_example_finds_the_charge_of_the_circle(example: str) -> None:
 def test_mpi_programs_start_on_a_machine_with_many_addresses() -> None:
     Path("commands").write_text("link set lo up\n" + "".join(
         f"address add 10.99.0.{host}/32 dev lo\n" for host in range(1, 250)))
-    started = run("unshare --net sh -c 'ip -batch commands && mpiexec.mpich -n 2 echo started'")
+    # Its input stays open: mpiexec dies of SIGPIPE if it forwards the end to ranks that have already exited.
+    started = run("mkfifo input && unshare --net sh -c"
+                  " 'ip -batch commands && mpiexec.mpich -n 2 echo started <>input'")
     assert started.stdout.split() == ["started", "started"]
 
 
