@@ -23,3 +23,13 @@ In a profile of `dam` 21,000, 1.1 of 19 CPU-s ran on one thread alone, over half
 
 **A wrong guess about the peer.** Debian's OpenBLAS took this processor for a Prescott, and LAPACK needed 14.4 CPU-s for a complex system of 4,050, against 3.4 with `OPENBLAS_CORETYPE=SkylakeX`. The benchmark names the kernels that it met.
 With the right ones, on a loaded machine and once each, CPU-seconds here and for LAPACK were 0.18 and 0.19 at n = 2,000; 2.6 and 3.4 for that system; and 4.2 and 6.3 for a real one of 8,038.
+
+**On 32 quiet cores,** once each, by `OPENBLAS_CORETYPE=SkylakeX bench/run here dam:2000 dam:8000 dam:48000 --scratch /dev/shm`:
+
+| `dam` | here, s | LAPACK, s | readings of A |
+|---|---|---|---|
+| 2,000 | 0.11 | 0.05 | 5 |
+| 8,000 | 0.52 | 0.69 | 5 |
+| 48,000 | 8.2 | 70.0 | 6 |
+
+The aims were 1.3 times LAPACK's time at most, and a tenth of it at 48,000. Both are missed. `bench/run here --generated dam:250000` had not ended after 270 s, against an aim of 120. Where its time went was not measured.
