@@ -21,7 +21,7 @@ add_layer(src/core FOLDERS . api runtime disk
           USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
                tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads PkgConfig::systemd)
 set_source_files_properties(src/core/release.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
-add_layer(src/codec FOLDERS base kernels low_rank . order identity strips USES core PkgConfig::zstd)
+add_layer(src/codec FOLDERS base kernels low_rank . order identity strips slabs USES core PkgConfig::zstd)
 target_compile_options(codec PRIVATE -fopenmp-simd)  # only for sums that may be taken in any order
 set_target_properties(codec PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 add_layer(src/numeric FOLDERS . kernels kernels/simd lu system gate refinement verdict
@@ -56,7 +56,7 @@ add_layer(src/net/paths USES core)
 add_layer(src/net USES tls pacing paths)
 add_layer(src/store FOLDERS coding space local remote repair . USES core)
 add_layer(src/sandbox USES core PkgConfig::seccomp)
-add_layer(src/matrix FOLDERS manifest models patches sources . USES numeric store sandbox)
+add_layer(src/matrix FOLDERS manifest models patches sources . USES numeric store sandbox codec)
 add_layer(src/control FOLDERS etcd voter membership matrices jobs accounts USES net PkgConfig::grpc)
 add_layer(src/scheduler USES lu control)
 add_layer(src/job FOLDERS protocol group passes worker/session worker/dense worker/low_rank worker
@@ -66,7 +66,7 @@ add_layer(src/diagnostics USES job)
 add_layer(src/node FOLDERS jobs pieces room saving ingest worker http api/documents api/logs api .
           USES diagnostics net nlohmann_json::nlohmann_json PkgConfig::prometheus)
 include(cmake/embed.cmake)
-add_layer(src/client FOLDERS rows formats http . upload sweep held USES examples tls pacing nlohmann_json::nlohmann_json
+add_layer(src/client FOLDERS rows formats http . upload sweep held USES examples codec tls pacing nlohmann_json::nlohmann_json
           ALSO src/hdf5)  # for the protocol that it speaks with that program
 add_layer(src/here USES job client)
 add_layer(lab USES client)

@@ -13,7 +13,7 @@ namespace farsolve::codec {
 // Throws Failure, with corrupt.
 inline void expect(bool holds, const char* claim) {
   if (!holds) [[unlikely]]
-    throw Failure(error(Code::corrupt, "a coded tile is malformed: it should hold that {}", claim));
+    throw Failure(error(Code::corrupt, "coded bytes are malformed: it should hold that {}", claim));
 }
 
 template <class T>

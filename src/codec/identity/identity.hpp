@@ -34,6 +34,7 @@ class Terms {
 
  private:
   friend class Identity;
+  friend class Sum;
 
   std::array<WeightedSum, 4> sums_ = {};  // real, real, imaginary, imaginary
 };

@@ -1,0 +1,73 @@
+#include "codec/slabs/slab.hpp"
+
+#include "codec/strips/spares.hpp"
+
+namespace farsolve::codec {
+namespace {
+
+struct Workbench {
+  Decoder decoder;
+  Scratch<double> numbers;
+};
+
+Error bad_slab(Index index, const Error& cause) {
+  return error(Code::corrupt, "Slab {} of the matrix cannot be read: {}", index, cause.message);
+}
+
+}  // namespace
+
+Buffer join_slab(std::span<const std::string> coded_tiles) {
+  Bytes size = 0;
+  for (const std::string& tile : coded_tiles) size += Bytes(sizeof(std::uint32_t) + tile.size());
+  const Buffer slab = Buffer::allocate(size);
+  char* next = slab.as<char>().data();
+  for (const std::string& tile : coded_tiles) {
+    std::string length;
+    append(length, std::uint32_t(tile.size()));
+    next = std::ranges::copy(tile, std::ranges::copy(length, next).out).out;
+  }
+  return slab;
+}
+
+Result<Slab> Slab::parse(const Cut& cut, Index index, std::string_view bytes) {
+  auto parsed = capture([&] {
+    expect(index >= 0 && index < cut.slabs(), "the cut has such a slab");
+    expect(std::ssize(bytes) <= cut.largest_size(index), "it is no larger than its raw numbers");
+    Slab slab(cut, cut.strip_of(index));
+    ByteReader reader(bytes);
+    const Index band = cut.band_of(index);
+    for (Index cluster = cut.first_cluster(band); cluster < cut.first_cluster(band + 1); ++cluster)
+      slab.tiles_.push_back({cluster, cut.tile_shape(slab.strip_, cluster), reader.field()});
+    reader.expect_end();
+    return slab;
+  });
+  if (!parsed) return bad_slab(index, parsed.error());
+  return parsed;
+}
+
+Status Slab::decode(const Visit& visit) const {
+  static Spares<Workbench>& benches = *new Spares<Workbench>;  // threads may outlive the statics
+  Status outcome;
+  benches.use_one([&](Workbench& bench) {
+    for (const CodedTile& tile : tiles_) {
+      const Tile numbers{bench.numbers.reserve(tile.shape.numbers()), tile.shape, tile.shape.row_numbers()};
+      if (const Status decoded = bench.decoder.decode(tile.bytes, numbers); !decoded) {
+        outcome = error(Code::corrupt, "In tile {} of strip {}, {}.", tile.cluster, strip_,
+                        decoded.error().message);
+        return;
+      }
+      visit(cut_->rows().cluster(strip_), cut_->cols().cluster(tile.cluster), numbers);
+    }
+  });
+  return outcome;
+}
+
+Identity identity_of(const Cut& cut) { return {cut.key(), cut.n(), cut.n(), cut.dtype()}; }
+
+Sum sum_of(const Identity& identity, std::span<const Index> rows, std::span<const Index> cols,
+           ConstTile tile) {
+  require(tile.stride == tile.shape.row_numbers(), "the tile's rows have no gaps");
+  return Sum(identity.of_rows(rows, cols, {tile.data, std::size_t(tile.shape.numbers())}));
+}
+
+}  // namespace farsolve::codec
