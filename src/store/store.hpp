@@ -1,9 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
+#include <typeindex>
 #include <vector>
 
 #include "core/api/buckets.hpp"
@@ -158,10 +160,19 @@ class Store {
   Status secure_without(const std::string& prefix, const std::vector<Member>& holders,
                         const std::function<Care(const std::string& bucket)>& care_of);
 
+  // What a higher layer remembers of this store's blocks. There is one of each type, made at its first use.
+  template <class T>
+  T& companion() {
+    std::shared_ptr<void>& one = companions_[typeid(T)];
+    if (!one) one = std::make_shared<T>();
+    return *static_cast<T*>(one.get());
+  }
+
  private:
   Status put_here(const BlockId& id, const Buffer& bytes, std::optional<std::uint64_t> checksum);
   void ask_for_second_copy(const BlockId& id, const std::string& holder);
 
+  std::map<std::type_index, std::shared_ptr<void>> companions_;
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };
