@@ -1,5 +1,8 @@
 #include "matrix/rows.hpp"
 
+#include <map>
+#include <ranges>
+
 #include "core/api/parts.hpp"
 #include "core/validation.hpp"
 #include "numeric/system/wide_products.hpp"
@@ -38,7 +41,7 @@ void multiply_tiles(const Entries& entries, const Part& part, const numeric::Sca
 
 Rows::Rows(std::shared_ptr<const Source> source, std::vector<Part> parts, Index threads)
     : source_(std::move(source)), shape_(source_->shape()), parts_(std::move(parts)), threads_(threads) {
-  validate(is_below(shape_.n - 1, kMaxOrder) && shape_.rows_per_part > 0, "a matrix has rows");
+  validate(is_below(shape_.n - 1, kMaxOrder) && shape_.rows.largest() > 0, "a matrix has rows");
   for (const Part& part : parts_) validate(is_below(part.index, shape_.parts()), "a part is in the matrix");
 }
 
@@ -56,12 +59,15 @@ Buffer Rows::read(const Part& part) const {
 void Rows::scan_rows(const Part& part, std::vector<Index> rows,
                      const std::function<void(Index, const Buffer&)>& visit) const {
   validate(is_below(part.index, shape_.parts()), "a part is in the matrix");
-  for (Index& row : rows) row -= shape_.first_row(part.index);
-  validate(all_below(rows, shape_.rows_in(part.index)) &&
-               std::ranges::adjacent_find(rows, std::greater_equal()) == rows.end(),
-           "rows are in their part, and ascend");
+  validate(all_below(rows, shape_.n), "rows are in the matrix");
+  std::map<Index, Index> asked;  // by place
+  for (Index i = 0; const Index row : rows) {
+    validate(shape_.part_of(row) == part.index && asked.emplace(shape_.place_of(row), i++).second,
+             "rows are in their part, and are asked for once");
+  }
+  std::ranges::copy(std::views::keys(asked), rows.begin());
   source_->scan_rows(part, rows, [&](Bytes offset, const Buffer& entries) {
-    visit(std::ranges::lower_bound(rows, offset / shape_.row_size()) - rows.begin(), entries);
+    visit(asked.at(offset / shape_.row_size()), entries);
   });
 }
 
@@ -87,7 +93,7 @@ Buffer Rows::multiply(const Part& part, const numeric::Scaling& scaling, numeric
   if (source_->entries()) return multiply_tiles<E>(*source_->entries(), part, scaling, x, sums), product;
   scan(part, [&](Index first, const Buffer& stretch) {
     const Index end = first + rows_in<E>(stretch).rows;
-    numeric::multiply_rows<E>(scaling, shape_.first_row(part.index) + first, rows_in<E>(stretch), x,
+    numeric::multiply_rows<E>(scaling, shape_.start(part.index) + first, rows_in<E>(stretch), x,
                               sums.signed_sum.row_range(first, end), sums.absolute_sum.row_range(first, end));
   });
   return product;

@@ -39,10 +39,9 @@ class Rows {
   void read_ahead() const {
     for_each_part([this](const Part& part) { source_->read_ahead(part); });
   }
-  // Shows a few rows at a time, without copying them, off the loop and perhaps twice. `first` counts from the
-  // part's first row.
+  // Shows a few rows at a time, without copying them, off the loop and perhaps twice. `first` is a place.
   void scan(const Part& part, const std::function<void(Index first, const Buffer& rows)>& visit) const;
-  // Calls visit(i, entries) for row rows[i] of the matrix, off the loop and perhaps twice. The rows ascend.
+  // Calls visit(i, entries) for row rows[i] of the matrix, off the loop and perhaps twice, in any order.
   void scan_rows(const Part& part, std::vector<Index> rows,
                  const std::function<void(Index i, const Buffer& entries)>& visit) const;
   template <numeric::Entry E>

@@ -10,7 +10,7 @@ constexpr Index kRowsPerGroup = 96;
 constexpr Index kMemoryPerScan = 20;
 
 Index parts_per_group(const Shape& shape, Bytes room) {
-  return std::max<Index>(1, std::min(kRowsPerGroup, room / shape.row_size()) / shape.rows_per_part);
+  return std::max<Index>(1, std::min(kRowsPerGroup, room / shape.row_size()) / shape.rows.largest());
 }
 
 }  // namespace
@@ -107,7 +107,7 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
   std::vector<numeric::PlacedRows<E>> blocks;
   std::vector<numeric::ProductViews<E>> sums;
   for (const Part& part : group.parts) {
-    blocks.push_back({shape.first_row(part.index), rows_.rows_in<E>(stored.emplace_back(rows_.read(part)))});
+    blocks.push_back({shape.start(part.index), rows_.rows_in<E>(stored.emplace_back(rows_.read(part)))});
     for (const numeric::View<const E>& x : xs) {
       const Index rows = shape.rows_in(part.index);
       sums.push_back(sums_in<E>(results.emplace_back(Buffer::allocate(rows * x.cols * kSumBytes<E>)), rows));

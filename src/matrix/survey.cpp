@@ -16,7 +16,7 @@ void add_part(numeric::Equilibrations& to, const Shape& shape, Index part, const
               numeric::Count count = numeric::Count::in) {
   offload(Lane::compute, [&] {
     const auto add = [&]<class E>(E) {
-      to.add<E>(shape.first_row(part), {bytes.as<const E>().data(), shape.rows_in(part), shape.n}, count);
+      to.add<E>(shape.start(part), {bytes.as<const E>().data(), shape.rows_in(part), shape.n}, count);
     };
     shape.dtype == pb::FLOAT64 ? add(double()) : add(numeric::Complex());
   });

@@ -144,7 +144,7 @@ class WholeMatrix {
 
  private:
   Buffer rows_of(Index part) const {
-    return rows_.slice(shape_.first_row(part) * shape_.row_size(), shape_.rows_in(part) * shape_.row_size());
+    return rows_.slice(shape_.start(part) * shape_.row_size(), shape_.rows_in(part) * shape_.row_size());
   }
 
   void each_block(Index threads, const std::function<void(Index first_row, RowBlock<E>)>& visit) const {

@@ -1,6 +1,7 @@
 #include "job/passes/adjoint_sums.hpp"
 
 #include <cmath>
+#include <ranges>
 
 #include "core/validation.hpp"
 #include "numeric/system/adjoint_products.hpp"
@@ -56,7 +57,7 @@ Products<E> gather_sums(Peers& peers, Stream stream, Index pass, std::vector<Wor
     const auto& group = common.groups(int(request.turn() % common.groups_size())).workers();
     const Products<E> slice = fetch<E>(peers, group[int(request.turn() % group.size())], request);
     validate(have_one_width(slice, sums), "the sums have the shape of y");
-    place_rows<E>(slice, sums, first);
+    place_rows<E>(slice, sums, std::views::iota(first, end));
   }).value();
   return sums;
 }

@@ -239,7 +239,9 @@ Buffer DistributedMatrix::read_all_parts(wire::ReadParts::Task task, const Buffe
   return survey(wire::ReadParts::Task_Name(task), shared, [&] {
     const Buffer all = Buffer::allocate(shape_.n * result_row_size);
     read_parts(task, shared, result_row_size, [&](Index part, const Buffer& result) {
-      std::copy_n(result.data(), result.size(), all.data() + shape_.first_row(part) * result_row_size);
+      for (const std::byte* from = result.data(); const Index row : shape_.rows_of(part))
+        std::copy_n(std::exchange(from, from + result_row_size), result_row_size,
+                    all.data() + row * result_row_size);
     });
     return all;
   });
@@ -325,7 +327,7 @@ numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summ
   if (summation == Summation::only_signed)
     std::ranges::fill(products.absolute_sum.buffer().template as<double>(), 0);
   const auto take = [&](Index part, const Buffer& result) {
-    place_rows(unpack<E>(result, shape_.rows_in(part), x.cols, summation), products, shape_.first_row(part));
+    place_rows(unpack<E>(result, shape_.rows_in(part), x.cols, summation), products, shape_.rows_of(part));
   };
   read_parts(doubled                           ? wire::ReadParts::MULTIPLY_DOUBLED
              : summation == Summation::working ? wire::ReadParts::MULTIPLY

@@ -41,7 +41,7 @@ class DistributedMatrix {
   // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.
   void read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
                   const std::function<void(Index part, const Buffer& result)>& take);
-  // The same, with the results end to end.
+  // The same, with the results of all rows in the user's order.
   Buffer read_all_parts(wire::ReadParts::Task task, const Buffer& shared, Bytes result_row_size);
   // That, and the passes that find scales, then go through `recall`, unless it is empty.
   void survey_through(Recall recall) { recall_ = std::move(recall); }

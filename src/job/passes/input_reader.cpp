@@ -101,7 +101,7 @@ With<wire::InputRead> InputReader::equilibrate(const wire::InputPass& request) c
     const auto turn = adding.acquire();
     offload(Lane::compute, [&] {
       with_entry(rows.shape().dtype, [&]<class E>(E) {
-        equilibration.add(rows.shape().first_row(part.index), rows.rows_in<E>(bytes));
+        equilibration.add(rows.shape().start(part.index), rows.rows_in<E>(bytes));
       });
     });
     found.message.add_parts(part.index);
@@ -201,7 +201,7 @@ InputReader::Results InputReader::multiply_doubled(const matrix::Rows& rows, con
     const numeric::RowBlock<E> block = rows.rows_in<E>(bytes);
     const auto sums = numeric::Products<E>::zeros(block.rows, x.cols, numeric::Summation::doubled);
     offload(Lane::compute, [&] {
-      numeric::multiply_rows_into<E>(scaling(), {rows.shape().first_row(part.index), block}, x, sums, 0);
+      numeric::multiply_rows_into<E>(scaling(), {rows.shape().start(part.index), block}, x, sums, 0);
     });
     results[part.index] = pack(sums);
   });
@@ -220,7 +220,7 @@ InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows, cons
     const Buffer found = results[part.index] = Buffer::allocate(rows.shape().rows_in(part.index) * each);
     rows.scan(part, [&](Index first, const Buffer& stretch) {
       const numeric::RowBlock<E> block = rows.rows_in<E>(stretch);
-      search.find(rows.shape().first_row(part.index) + first, block,
+      search.find(rows.shape().start(part.index) + first, block,
                   found.as<std::byte>().subspan(first * each, block.rows * each));
     });
     pace.note(rows.shape().rows_in(part.index) * rows.shape().row_size());
@@ -251,7 +251,7 @@ With<wire::InputRead> InputReader::measure_columns(const wire::InputPass& reques
   Semaphore measuring(1);
   rows_with(request.orphans()).for_each_part([&](const matrix::Part& part) {
     const Buffer bytes = rows_.read(part);
-    const auto exponents = std::span(scaling.row_exponents).subspan(rows_.shape().first_row(part.index));
+    const auto exponents = std::span(scaling.row_exponents).subspan(rows_.shape().start(part.index));
     const auto permit = measuring.acquire();
     offload(Lane::compute, [&] {
       with_entry(rows_.shape().dtype, [&]<class E>(E) { sizes.add(rows_.rows_in<E>(bytes), exponents); });
@@ -287,7 +287,7 @@ void InputReader::multiply_adjoint(const matrix::Rows& rows, const wire::ReadPar
     for_each_index(count, count, [&](Index i) {
       const auto permit = strips[i].acquire();
       offload(Lane::compute, [&] {
-        sums->add_rows({y.rows * i / count, y.rows * (i + 1) / count}, rows.shape().first_row(part.index),
+        sums->add_rows({y.rows * i / count, y.rows * (i + 1) / count}, rows.shape().start(part.index),
                        rows.rows_in<E>(bytes));
       });
     }).value();

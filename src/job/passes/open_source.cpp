@@ -59,7 +59,7 @@ std::shared_ptr<const matrix::Source> open_source(const Services& services, matr
                                    referee_of(services, plan));
   if (!plan.matrix().has_patched())
     return matrix::stored_source(services.store, std::move(shape), holder_finder(services, plan));
-  shape.n = plan.matrix().patched().root_n();
+  shape = {shape.bucket, plan.matrix().patched().root_n(), shape.rows.largest(), shape.dtype};
   return matrix::patched_source(matrix::stored_source(services.store, std::move(shape)),
                                 services.patch_reader, plan.matrix(), plan.patch_holders());
 }

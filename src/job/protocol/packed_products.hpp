@@ -31,14 +31,16 @@ numeric::Products<E> unpack(const Buffer& bytes, Index rows, Index cols, numeric
            summation == numeric::Summation::doubled ? cols : 0}};
 }
 
-// Into `all`, from row `first` on.
+// Into these rows of `all`.
 template <numeric::Entry E>
-void place_rows(const numeric::Products<E>& some, const numeric::Products<E>& all, Index first) {
-  const Index end = first + some.signed_sum.rows;
-  numeric::copy<E>(some.signed_sum, all.signed_sum.row_range(first, end));
-  if (some.absolute_sum.cols > 0)
-    numeric::copy<double>(some.absolute_sum, all.absolute_sum.row_range(first, end));
-  if (all.remainder.cols > 0) numeric::copy<E>(some.remainder, all.remainder.row_range(first, end));
+void place_rows(const numeric::Products<E>& some, const numeric::Products<E>& all, const auto& rows) {
+  const auto place = [&](const auto& from, const auto& to) {
+    for (Index k = 0; k < from.cols; ++k) {
+      for (Index i = 0; i < from.rows; ++i) to(rows[i], k) = from(i, k);
+    }
+  };
+  place(some.signed_sum, all.signed_sum), place(some.absolute_sum, all.absolute_sum);
+  if (all.remainder.cols > 0) place(some.remainder, all.remainder);
 }
 
 }  // namespace farsolve::job

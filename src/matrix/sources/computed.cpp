@@ -20,7 +20,8 @@ class ComputedSource final : public Source, public Entries {
         computed_(std::move(computed)),
         shape_(std::move(shape)),
         referee_(std::move(referee)) {
-    validate(shape_.rows_per_part == computed_rows_per_part(shape_.n), "a computed matrix has its own parts");
+    validate(shape_.rows.largest() == computed_rows_per_part(shape_.n),
+             "a computed matrix has its own parts");
   }
 
   const Shape& shape() const override { return shape_; }
@@ -58,7 +59,7 @@ class ComputedSource final : public Source, public Entries {
       std::iota(all.begin(), all.end(), 0);
       for (auto left = rows; !left.empty(); left = left.subspan(some.size())) {
         some.assign(left.begin(), left.begin() + std::min(at_once, std::ssize(left)));
-        for (Index& row : some) row += shape_.first_row(part.index);
+        for (Index& row : some) row += shape_.start(part.index);
         fill(some, all, entries.slice(0, std::ssize(some) * size).as<double>());
         for (Index i = 0; i < std::ssize(some); ++i) scanner(left[i] * size, entries.slice(i * size, size));
       }

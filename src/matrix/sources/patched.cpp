@@ -24,9 +24,7 @@ class PatchedSource final : public Source {
         holders_(holders),
         shape_(named_for(shape, matrix.patched())),
         root_(std::move(root)),
-        room_(reader.directory().self().memory / kMemoryPerKept) {
-    validate(is_below(root_->shape().n - 1, shape.n), "patches make no matrix smaller");
-  }
+        room_(reader.directory().self().memory / kMemoryPerKept) {}
 
   const Shape& shape() const override { return shape_; }
 
@@ -121,8 +119,8 @@ class PatchedSource final : public Source {
 
   Bytes size_of_overlay(Index part) const {
     const std::vector<Index>& named = changes().rows();
-    const Index whole = std::ranges::lower_bound(named, shape_.first_row(part + 1)) -
-                        std::ranges::lower_bound(named, shape_.first_row(part));
+    const Index whole = std::ranges::lower_bound(named, shape_.start(part + 1)) -
+                        std::ranges::lower_bound(named, shape_.start(part));
     return whole * shape_.row_size() + shape_.rows_in(part) * size_in_cols();
   }
 
@@ -131,7 +129,7 @@ class PatchedSource final : public Source {
   std::map<Index, Overlay> fetch(std::span<const Index> parts) const {
     std::vector<Index> rows;
     for (const Index part : parts) {
-      for (Index row = shape_.first_row(part); row < shape_.first_row(part + 1); ++row) rows.push_back(row);
+      for (Index row = shape_.start(part); row < shape_.start(part + 1); ++row) rows.push_back(row);
     }
     const ChangedEntries entries = changes_->fetch(rows);
     std::map<Index, Overlay> overlays;
@@ -140,7 +138,7 @@ class PatchedSource final : public Source {
       offset += overlays[part].in_cols.size();
     }
     for (Index i = 0; const Index row : entries.whole_rows) {
-      overlays[row / shape_.rows_per_part].whole_rows[row % shape_.rows_per_part] =
+      overlays[shape_.part_of(row)].whole_rows[shape_.place_of(row)] =
           entries.of_whole_rows.slice(i++ * shape_.row_size(), shape_.row_size());
     }
     return overlays;
@@ -201,8 +199,9 @@ std::shared_ptr<const Source> patched_source(std::shared_ptr<const Source> root,
                                              const pb::StoredMatrix& matrix,
                                              const pb::PatchHolders& holders) {
   validate(!matrix.patched().patches().empty(), "a patched matrix has a patch");
-  Shape shape = root->shape();
-  shape.n = matrix.patched().patches().rbegin()->n();
+  const Index n = matrix.patched().patches().rbegin()->n();
+  validate(is_below(root->shape().n - 1, n), "patches make no matrix smaller");
+  const Shape shape = root->shape().grown_to(n);
   return std::make_shared<PatchedSource>(std::move(root), reader, matrix, shape, holders);
 }
 

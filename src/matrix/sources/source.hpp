@@ -3,27 +3,13 @@
 #include <string>
 #include <vector>
 
-#include "core/api/dtype.hpp"
 #include "core/digest.hpp"
 #include "core/disk/disk.hpp"
 #include "matrix/models/tile.hpp"
+#include "matrix/sources/shape.hpp"
 
 // A matrix as the solver reads it. It knows no job and no epoch.
 namespace farsolve::matrix {
-
-// A matrix is cut into parts, which are runs of whole rows.
-struct Shape {
-  std::string bucket;  // which names it
-  Index n = 0;
-  Index rows_per_part = 1;
-  Dtype dtype = pb::FLOAT64;
-
-  bool operator==(const Shape&) const = default;
-  Index parts() const { return ceil_div(n, rows_per_part); }
-  Index first_row(Index part) const { return std::min(n, part * rows_per_part); }
-  Index rows_in(Index part) const { return first_row(part + 1) - first_row(part); }
-  Bytes row_size() const { return n * entry_bytes(dtype); }
-};
 
 struct Part {
   Index index = 0;
@@ -57,17 +43,23 @@ class Source {
   virtual ~Source() = default;
 
   virtual const Shape& shape() const = 0;
-  // Its rows, one after another.
+  // Its rows by their places, each with its columns in the user's order.
   virtual Buffer read(const Part& part) const = 0;
   // The same in stretches of `stride` bytes, off the loop, for work that can be done again: if they turn out
   // to be wrong, the scanner is shown all of the part once more.
   virtual void scan(const Part& part, Bytes stride, const Scanner& scanner) const = 0;
-  // Likewise for some of its rows, one at a time. They ascend, and are counted from the part's first.
+  // Likewise for some of its rows, one at a time. They are given by their places, which ascend.
   virtual void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const = 0;
   // It will be read soon.
   virtual void read_ahead(const Part& part) const = 0;
   // All of these are about to be read, so whatever they need of other workers is best fetched together.
   virtual void expect(std::span<const Part>) const {}
+  // Null unless the matrix is coded, and has no patches.
+  virtual const codec::Cut* cut() const { return nullptr; }
+  // Only with a cut. The bytes are for codec::Slab.
+  virtual Buffer read_slab(const Part&, Index /*band*/) const {
+    throw Failure(error(Code::failed, "only a coded matrix has slabs"));
+  }
   // Null unless the matrix is computed.
   virtual const Entries* entries() const { return nullptr; }
   // Returns once the whole parts that it has given are known to have the same bits on every worker. Until

@@ -35,7 +35,7 @@ class StoredSource final : public Source {
   }
   void read_ahead(const Part& part) const override {
     if (part.holders.empty() || store_.has_whole_copy(id_of(part))) return store_.read_ahead(id_of(part));
-    if (std::ssize(expected_) * shape_.rows_per_part * shape_.row_size() < kFetchedKept)
+    if (std::ssize(expected_) * shape_.rows.largest() * shape_.row_size() < kFetchedKept)
       expected_.insert(part.index), fetch(part);
   }
   void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const override {
@@ -58,7 +58,8 @@ class StoredSource final : public Source {
     const auto turn = fetching_.acquire();
     const auto kept = std::ranges::find(fetched_, part.digest, &Fetched::first);
     if (kept != fetched_.end()) return kept->second;
-    if (std::ssize(fetched_) * shape_.rows_per_part * shape_.row_size() >= kFetchedKept) fetched_.pop_front();
+    if (std::ssize(fetched_) * shape_.rows.largest() * shape_.row_size() >= kFetchedKept)
+      fetched_.pop_front();
     const Buffer bytes = get(part, holders);
     return fetched_.emplace_back(part.digest, bytes).second;
   }
@@ -108,7 +109,7 @@ class StoredSource final : public Source {
   }
 
   PartPlace place_of(const Part& part) const {
-    return {shape_.first_row(part.index), shape_.rows_in(part.index), shape_.n, shape_.dtype};
+    return {shape_.start(part.index), shape_.rows_in(part.index), shape_.n, shape_.dtype};
   }
   store::BlockId id_of(const Part& part, const StoredPart& stored) const {
     return {shape_.bucket, part.index, stored.block};

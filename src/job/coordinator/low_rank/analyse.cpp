@@ -21,7 +21,7 @@ Surveyor surveyor_of(DistributedMatrix& matrix) {
 
 Sampled sample(const Services& services, const Input& input, const pb::Job& job, Index count, double place) {
   const matrix::Shape shape = matrix_shape(job);
-  const std::vector<matrix::Part> parts = input.sample(ceil_div(count, shape.rows_per_part), place);
+  const std::vector<matrix::Part> parts = input.sample(ceil_div(count, shape.rows.largest()), place);
   const matrix::Rows rows(open_source(services, job, input.patch_holders()), parts, std::ssize(parts));
   std::vector<Buffer> pieces(parts.size());
   rows.for_each_part(

@@ -231,7 +231,7 @@ wire::MakeStrip Compression::request_for(const Tiling& tiling, Index strip) cons
   if (job_journal_.attempt().cross()) return request;
   std::set<Index> parts;
   for (const Index row : std::span(tiling.rows).subspan(tiling.starts[strip], tiling.width(strip)))
-    parts.insert(row / matrix_.shape().rows_per_part);
+    parts.insert(matrix_.shape().part_of(row));
   for (const Index part : parts) {
     wire::PlacedParts::Part& placed = *request.mutable_parts()->add_parts();
     *placed.mutable_block() = matrix_.parts()[part].block;

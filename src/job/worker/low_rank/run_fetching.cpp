@@ -128,8 +128,9 @@ class Fetching {
 void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
                 const wire::PlacedParts& parts, const WantedRuns& wanted,
                 const std::function<void(Index, Buffer)>& take) {
-  std::map<Index, Index> positions;  // by row
-  for (const auto& [position, tiles] : wanted.own_tiles) positions[tiling.rows[position]] = position;
+  std::map<Index, Index> positions;  // in the tiling, by those in the stored matrix
+  for (const auto& [position, tiles] : wanted.own_tiles)
+    positions[shape.rows.position_of(tiling.rows[position])] = position;
   // Each compressor begins with another reader.
   std::map<Index, std::vector<Fetching::Part>> by_reader;
   for (const wire::PlacedParts::Part& placed : parts.parts()) {
@@ -137,8 +138,8 @@ void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
                  all_below(placed.readers(), peers.size()),
              "a part is read by peers");
     Fetching::Part part{&placed};
-    const auto first = positions.lower_bound(shape.first_row(placed.block().index())),
-               end = positions.lower_bound(shape.first_row(placed.block().index() + 1));
+    const auto first = positions.lower_bound(shape.start(placed.block().index())),
+               end = positions.lower_bound(shape.start(placed.block().index() + 1));
     for (auto row = first; row != end; ++row) part.positions.push_back(row->second);
     positions.erase(first, end);
     if (!part.positions.empty())

@@ -58,7 +58,7 @@ auto RunReader::read_part(const Tiling& tiling, const RowPacker::Prepared& order
   }
   const Index number = part.block().index();
   if (unread_.erase(number) > 0 && order.order.is_first() && kept_bytes_ < most_kept_) {
-    for (Index row = rows_.shape().first_row(number); row < rows_.shape().first_row(number + 1); ++row)
+    for (const Index row : rows_.shape().rows_of(number))
       rows.try_emplace(row, Row{.position = position_of_[row], .is_wanted = false});
   }
 
