@@ -590,6 +590,7 @@ paths:
             Gives a summary instead: start_s, end_s, and for each of `workers` the shares of so many equal stretches of
             time that went into `compute` and into `requests`.
           schema: {type: integer, minimum: 1, maximum: 1000}
+        - {name: workers, in: query, description: "A larger cluster gives a sample of so many.", schema: {type: integer, minimum: 1, maximum: 1000, default: 32}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}

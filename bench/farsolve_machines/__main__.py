@@ -11,7 +11,7 @@ from typing import Any
 
 from farsolve_bench.table import Table
 
-from . import load_cases, models, plain_tcp, report
+from . import load_cases, models, plain_tcp, recorder, report
 from .day import report as day_report
 from .day.leader import DayLeader
 from .day.participant import Participant
@@ -20,6 +20,7 @@ from .day.sender import send_own_matrices
 from .lone_client import send_alone
 from .machine import Machine
 from .run import Job, lead, take_part
+from .where import table as where
 
 
 def parse() -> argparse.Namespace:
@@ -72,6 +73,13 @@ def parse() -> argparse.Namespace:
     Day.add_options(day)
     tcp = commands.add_parser("tcp", help="what plain TCP carries from the sender to all the workers' hosts")
     tcp.add_argument("--length-s", type=float, default=20)
+    record = commands.add_parser("record", help="write down this machine's counters, beside any benchmark")
+    record.add_argument("records", type=Path, help="a folder")
+    record.add_argument("--length-s", type=float, default=3600)
+    table = commands.add_parser("where", help="on one machine only: where a job's time went")
+    table.add_argument("records", type=Path, help="a folder with every machine's, from `record`")
+    table.add_argument("status", type=Path, help="from `farsolve --json status`")
+    table.add_argument("timeline", type=Path, help="from `farsolve timeline --workers 1000`")
     return parser.parse_args()
 
 
@@ -117,6 +125,10 @@ def main() -> None:
         while machine.host == machine.leader and len(machine.live_nodes()) < len(machine.nodes):
             time.sleep(1)
         return
+    if options.command == "record":
+        return recorder.record(machine, options.records, options.length_s)
+    if options.command == "where":
+        return print(where.describe(options.records, options.status, options.timeline))
     if options.command == "day":
         return play_day(machine, Day.of(options))
     if options.command == "tcp":

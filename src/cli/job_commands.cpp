@@ -17,6 +17,7 @@ struct Options {
   std::optional<std::string> group;
   std::optional<std::string> run;
   bool details = false;
+  Index workers = 32;
 };
 
 void status(Invocation& invocation, const Options& options) {
@@ -57,7 +58,9 @@ void timeline(Invocation& invocation, const Options& options) {
       refuse(present, "would be replaced, and it is no earlier timeline; write to a file of its own");
   });
   finish_with(output);
-  output.write(0, connect(invocation)->call({"GET", client::job_path(options.id) + "/timeline"})->dump());
+  const std::string path =
+      fmt::format("{}/timeline?workers={}", client::job_path(options.id), options.workers);
+  output.write(0, connect(invocation)->call({"GET", path})->dump());
   output.publish();
   print_outcome(invocation, {{"id", options.id}}, fmt::format("open {} in Perfetto\n", options.output));
 }
@@ -116,9 +119,11 @@ void add_job_commands(CLI::App& app, Invocation& invocation) {
       ->add_option("-o,--output", options->output,
                    "The file to write; for a group, the folder for each ID.npy")
       ->required();
-  add("timeline", "Write what each worker did for a recent job", timeline)
-      ->add_option("-o,--output", options->output, "The file to write")
-      ->required();
+  CLI::App* tracing = add("timeline", "Write what each worker did for a recent job", timeline);
+  tracing->add_option("-o,--output", options->output, "The file to write")->required();
+  tracing->add_option("--workers", options->workers, "Of a larger cluster, a sample of so many")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
   or_of_a_group(add("cancel", "Stop a job", cancel), *options)
       ->add_option("--run", options->run, "Drop only this run's rows, and leave the job open")
       ->excludes("--group");

@@ -58,6 +58,26 @@ def started(on_every_machine: OnEveryMachine, scratch: Path) -> None:
     on_every_machine("start", plan)
 
 
+def test_the_machines_counters_and_the_timeline_say_where_a_jobs_time_went(
+        on_every_machine: OnEveryMachine, scratch: Path) -> None:
+    records, config = scratch / "records", scratch / "plan/client.toml"
+    recorders = [Running(BENCH, "--folder", scratch / host, "--host", host, "record", records / host)
+                 for host in HOSTS]
+    try:
+        wait_until(lambda: sum(file.read_text().count("\n") > 1 for file in records.glob("*/*.csv")) == 4,
+                   "the first counters")
+        on_every_machine("run", "job", "dam", 3000)
+    finally:
+        for recorder in recorders:
+            recorder.kill()
+    ask = partial(Running, "env", f"FARSOLVE_CONFIG={config}", program())
+    (scratch / "job.json").write_text(ask("--json", "status", "job").wait().checked().stdout)
+    ask("timeline", "job", "--workers", 1000, "-o", scratch / "trace.json").wait().checked()
+    table = on_every_machine("where", records, scratch / "job.json", scratch / "trace.json", hosts=HOSTS[:1])
+    assert re.search(r"^\| upload +\| 4 ", table, re.MULTILINE)
+    assert re.search(r"^\| workers +\| solving +\| \d+%", table, re.MULTILINE)
+
+
 def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
         on_every_machine: OnEveryMachine, scratch: Path) -> None:
     assert "'verified': True" in on_every_machine("run", "job", "dam", 900, "--pause-all")

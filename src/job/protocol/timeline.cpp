@@ -6,7 +6,6 @@ namespace {
 constexpr Index kMostEntries = 30'000;
 constexpr double kNoGapS = 1e-3;
 constexpr double kTransferIntervalS = 0.05;
-constexpr Index kMostWorkers = 32;
 constexpr Seconds kTimeout{5};
 
 }  // namespace
@@ -39,10 +38,11 @@ void Timeline::count_transfer(Bytes sent, Bytes received) {
   current.set_received(current.received() + received);
 }
 
-std::vector<wire::Timeline> collect_timelines(const Services& services, const std::string& job_id) {
+std::vector<wire::Timeline> collect_timelines(const Services& services, const std::string& job_id,
+                                              Index most_workers) {
   std::vector<Member> workers = services.directory.workers();
   std::erase_if(workers, [](const Member& worker) { return !worker.live; });
-  const Index sample = std::min(kMostWorkers, std::ssize(workers));
+  const Index sample = std::min(most_workers, std::ssize(workers));
   wire::GetTimeline request;
   request.set_job_id(job_id);
   std::vector<wire::Timeline> timelines(sample);

@@ -27,7 +27,10 @@ class Timeline {
   wire::Timeline recorded_;
 };
 
-// The timelines that live workers still have of a job; in a large cluster, of a sample of them.
-std::vector<wire::Timeline> collect_timelines(const Services& services, const std::string& job_id);
+inline constexpr Index kSampledWorkers = 32;
+
+// The timelines that live workers still have of a job; of a sample, if they are more.
+std::vector<wire::Timeline> collect_timelines(const Services& services, const std::string& job_id,
+                                              Index most_workers = kSampledWorkers);
 
 }  // namespace farsolve::job

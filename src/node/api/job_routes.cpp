@@ -452,11 +452,13 @@ HttpReply Api::timeline(const HttpRequest& request) {
   const std::string id = readable_job(request);
   const Index bins =
       std::min(kMostTimelineBins, parse_number<Index>("bins", parameter(request, "bins", "0")));
+  const Index workers =
+      parse_number<Index>("workers", parameter(request, "workers", std::to_string(job::kSampledWorkers)));
   // The workers still remember a job that was deleted.
   if (const auto view = worker_.jobs().status(id); !view && view.error().code == Code::not_found)
     view.value();
   const auto permit = timelines_.acquire(request.caller.name);
-  const auto timelines = job::collect_timelines(worker_.services(), id);
+  const auto timelines = job::collect_timelines(worker_.services(), id, std::max<Index>(workers, 1));
   if (timelines.empty()) {
     throw Failure(error(Code::not_found, "no worker has a timeline of job {}; they keep their last few",
                         request.path[2]));

@@ -43,7 +43,8 @@ std::string trace_document(const std::vector<job::wire::Timeline>& timelines) {
     }
     ++worker;
   }
-  return "{\"traceEvents\": [\n" + events + "\n]}\n";
+  return "{\"otherData\": " + nlohmann::json{{"origin_s", origin_s}}.dump() + ", \"traceEvents\": [\n" +
+         events + "\n]}\n";
 }
 
 std::string binned_document(const std::vector<job::wire::Timeline>& timelines, Index bins) {
