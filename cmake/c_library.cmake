@@ -1,6 +1,8 @@
 # The C library takes only what it needs of the layers, since a caller has a BLAS and much else of its own.
 file(GLOB c_sources CONFIGURE_DEPENDS clients/c/*.cpp src/net/pacing/*.cpp clients/c/calls/*.cpp src/client/formats/*.cpp
      src/client/http/*.cpp src/client/rows/*.cpp src/client/upload/*.cpp src/client/sweep/*.cpp src/client/held/*.cpp)
+file(GLOB_RECURSE codec_sources CONFIGURE_DEPENDS src/codec/*.cpp)
+list(APPEND c_sources ${codec_sources})
 list(FILTER c_sources EXCLUDE REGEX "/(residual|piped_upload)[.]cpp$")
 set(from_core api/compact api/matrix_pieces api/part_assembly api/parts api/patch api/run api/share buffer digest digest_lanes error headroom memory_limit probe weighted_sum)
 set(from_tls context openssl session vector_gcm)
@@ -14,9 +16,10 @@ add_library(c_objects OBJECT ${c_sources})
 set_target_properties(c_objects PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
 add_dependencies(c_objects farsolve_proto)
 target_compile_definitions(c_objects PRIVATE FARSOLVE_C_LIBRARY)  # see core/fork_guard.hpp
+target_compile_options(c_objects PRIVATE -fopenmp-simd)  # as for the layer of the codec
 target_include_directories(c_objects PRIVATE src .)
 target_include_directories(c_objects SYSTEM PRIVATE ${CMAKE_BINARY_DIR}/proto)
-set(c_needs ssl crypto isal fmt stdc++ m pthread)
+set(c_needs ssl crypto isal zstd fmt stdc++ m pthread)
 if(ipsec_mb)
   list(APPEND c_needs IPSec_MB)
 endif()

@@ -234,6 +234,8 @@ void OpenJob::set(std::string_view option, const std::string& value) {
   } else if (option == "precision") {
     if (value != "auto" && value != "fp64") refuse("precision is auto or fp64, and not '{}'", value);
     submission_.fp64_only = value == "fp64";
+  } else if (option == "coding") {
+    submission_.coding = client::parse_coding(value).value();
   } else if (option == "panel_width") {
     Index width = 0;
     const char* const end = value.data() + value.size();
@@ -272,7 +274,8 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     submission_.run = value;
   } else {
     refuse(
-        "there is no option '{}'; there are run, method, precision, panel_width, entry_error, transpose, "
+        "there is no option '{}'; there are run, method, precision, coding, panel_width, entry_error, "
+        "transpose, "
         "keep, label, group, stays and until",
         option);
   }

@@ -34,7 +34,7 @@ int send_and_factor(const char* name, const farsolve_array& a, Marks marks, fars
                    : farsolve_open_only_copy(marks.job_id().c_str(), a.rows,
                                              is_real ? FARSOLVE_REAL : FARSOLVE_COMPLEX, &job);
     if (code == FARSOLVE_OK) code = farsolve_set(job, "label", name);
-    if (code == FARSOLVE_OK) code = set_stated_entry_error(job);
+    if (code == FARSOLVE_OK) code = set_stated_options(job);
     if (code == FARSOLVE_OK) code = farsolve_set(job, "keep", Factors::kKeep);
     if (code == FARSOLVE_OK) code = farsolve_lu_factor(job, a);
     if (code == FARSOLVE_OK) return code;

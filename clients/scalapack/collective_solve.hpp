@@ -175,7 +175,7 @@ class CollectiveSolve {
       if (code == FARSOLVE_OK)
         code = farsolve_set(job_, "keep", keep_.empty() ? Factors::kKeep : keep_.c_str());
       if (code == FARSOLVE_OK) code = farsolve_set(job_, "label", name_);
-      if (code == FARSOLVE_OK && grid_.is_root()) code = stand_in::set_stated_entry_error(job_);
+      if (code == FARSOLVE_OK && grid_.is_root()) code = stand_in::set_stated_options(job_);
       if (code == FARSOLVE_OK) code = farsolve_set(job_, "stays", "yes");
       // Otherwise a p?getrs may follow, so A may be overwritten only once the cluster has saved it.
       if (code == FARSOLVE_OK && keep_ == "none") code = farsolve_set(job_, "until", "ended");

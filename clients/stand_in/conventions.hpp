@@ -54,9 +54,13 @@ inline std::optional<int64_t> stated_from_n() {
   return stated;
 }
 
-inline int set_stated_entry_error(farsolve_job job) {
-  const char* const stated = std::getenv("FARSOLVE_ENTRY_ERROR");
-  return stated && *stated ? farsolve_set(job, "entry_error", stated) : FARSOLVE_OK;
+inline int set_stated_options(farsolve_job job) {
+  const auto set_from = [job](const char* variable, const char* option) {
+    const char* const stated = std::getenv(variable);
+    return stated && *stated ? farsolve_set(job, option, stated) : FARSOLVE_OK;
+  };
+  const int code = set_from("FARSOLVE_ENTRY_ERROR", "entry_error");
+  return code == FARSOLVE_OK ? set_from("FARSOLVE_CODING", "coding") : code;
 }
 
 inline int info_for(int code) {

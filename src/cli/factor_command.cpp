@@ -65,6 +65,7 @@ void add_factor_command(CLI::App& app, Invocation& invocation) {
       ->needs(model);
   add_run_option(command, *options);
   command.get_option("--run")->needs(id);
+  add_coding_option(command, *options);
   add_solver_options(command, *options);
   for (const char* of_a_load : {"--conjugate", "--transpose"})
     command.remove_option(command.get_option(of_a_load));

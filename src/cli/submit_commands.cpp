@@ -281,6 +281,7 @@ void add_input_options(CLI::App& command, Options& options) {
   command.add_option("--parameter", options.parameter, "The number that the model gets; by default 0")
       ->check(CLI::Number)
       ->needs(model);
+  add_coding_option(command, options);
   add_solver_options(command, options);
 }
 

@@ -68,6 +68,7 @@ client::Submission submission_of(const SubmitOptions& options) {
           .keep = options.keep,
           .only_needs_result = !options.output.empty(),
           .method = options.method,
+          .coding = client::parse_coding(options.coding).value(),
           .entry_error = options.entry_error,
           .group = options.group,
           .parameter = options.parameter};
@@ -106,6 +107,14 @@ void add_run_option(CLI::App& command, SubmitOptions& options) {
         const Status valid = check_run_name(name);
         return valid ? "" : valid.error().message;
       });
+}
+
+void add_coding_option(CLI::App& command, SubmitOptions& options) {
+  command
+      .add_option("--coding", options.coding,
+                  "auto sends a large A in fewer bytes, losing no bit, if it compresses; raw never does, and "
+                  "coded does at any size")
+      ->check(CLI::IsMember({"auto", "raw", "coded"}));
 }
 
 void add_solver_options(CLI::App& command, SubmitOptions& options) {

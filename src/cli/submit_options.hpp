@@ -17,6 +17,7 @@ struct SubmitOptions {
   PatchOptions patch;
   std::string method = "auto";
   std::string precision = "auto";
+  std::string coding = "auto";
   Index panel_width = 0;
   std::optional<std::string> scales;
   std::optional<double> entry_error;
@@ -57,6 +58,7 @@ Json acknowledge(client::Failover& cluster, const SubmitOptions& options, const 
 
 void add_user_option(CLI::App& command, SubmitOptions& options);
 void add_run_option(CLI::App& command, SubmitOptions& options);
+void add_coding_option(CLI::App& command, SubmitOptions& options);
 void add_solver_options(CLI::App& command, SubmitOptions& options);
 CLI::Option* add_example_options(CLI::App& command, SubmitOptions& options, const std::string& help);
 CLI::Option* add_model_options(CLI::App& command, SubmitOptions& options);

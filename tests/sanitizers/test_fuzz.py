@@ -14,7 +14,7 @@ CORPORA = ROOT / "tests/fuzz/corpus"
 TARGETS = sorted(source.stem for source in (ROOT / "tests/fuzz").glob("*.cpp"))
 # For each core, up to MOST_CORES. Unlike a time, a count and a seed try much the same inputs on any machine.
 BRIEF_RUNS = {"node_messages": 2, "etcd_records": 1, "api_requests": 15, "hdf5_file": 25, "replies": 100,
-              "disk_files": 100, "stored_blocks": 1, "packed_rounds": 60, "coded_strip": 100}
+              "disk_files": 100, "stored_blocks": 1, "packed_rounds": 60, "coded_slab": 100}
 USUAL_BRIEF_RUNS = 500
 MOST_CORES = 8
 ENVIRONMENT = {

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "codec/order/ordering.hpp"
+#include "codec/slabs/slab.hpp"
 #include "codec/strips/cpu_time.hpp"
 #include "codec/strips/strip.hpp"
 #include "matrices.hpp"
@@ -73,28 +74,35 @@ void time_strip(const Matrix& a, Indices rows, const Order& cols, Effort effort)
   const Order all = Order::natural(a.n);
   const Identity identity("benchmark", a.n, a.n, a.type);
   const Index width = a.n * numbers_per_entry(a.type), height = std::ssize(rows);
-  std::vector<double> numbers(height * width), row(width);
+  std::vector<double> numbers(height * width);
   a.read(rows, all.members(), numbers);
   const auto row_of = [&](Index i) { return std::span<const double>(numbers).subspan(i * width, width); };
-  Strip strip({height, &cols, a.type});
+  Strip strip(height, cols, a.type);
   const auto deal = [&] {
     for (Index i = 0; i < height; ++i) strip.put_row(i, row_of(i));
   };
   deal();  // a sender's second strip finds its memory ready
-  Terms sent, received;
-  Buffer coded;
-  const double seconds[] = {
-      cpu_s_of([&] { sent = identity.of_rows(rows, all.members(), numbers); }), cpu_s_of(deal),
-      cpu_s_of([&] { coded = strip.encode(effort, one_thread); }), cpu_s_of([&] {
-        const auto parsed = CodedStrip::parse(coded.view(), strip.shape());
-        received = parsed->terms(identity, CodedStrip::Lines::rows, rows, one_thread).value();
-      })};
-  require(sent == received, "the identity is the same at both ends");
-  strip.decode(coded.view(), one_thread).value();
-  for (Index i = 0; i < height; ++i) {
-    strip.get_row(i, row);
-    require(std::memcmp(row.data(), row_of(i).data(), row_of(i).size_bytes()) == 0, "no bit is lost");
+  Terms sent;
+  Sum received;
+  Encoder encoder;
+  Decoder decoder;
+  double seconds[] = {cpu_s_of([&] {
+                        for (Index i = 0; i < height; ++i) sent += identity.of_row(rows[i], row_of(i));
+                      }),
+                      cpu_s_of(deal), 0, 0};
+  for (Index k = 0; k < cols.clusters(); ++k) {
+    const ConstTile raw = strip.tile(k);
+    std::vector<double> back(raw.shape.numbers());
+    const Tile decoded{back.data(), raw.shape, raw.stride};
+    std::string_view coded;
+    seconds[2] += cpu_s_of([&] { coded = encoder.encode(raw, effort); });
+    seconds[3] += cpu_s_of([&] {
+      decoder.decode(coded, decoded).value();
+      received += sum_of(identity, rows, cols.cluster(k), decoded);
+    });
+    require(std::memcmp(back.data(), raw.data, raw.shape.raw_bytes()) == 0, "no bit is lost");
   }
+  require(Sum(sent) == received, "the identity is the same at both ends");
   const double gb = 8e-9 * double(numbers.size());
   fmt::print("; CPU-s per GB: identity {:.2f}, deal {:.2f}, encode {:.2f}, decode and check {:.2f}",
              seconds[0] / gb, seconds[1] / gb, seconds[2] / gb, seconds[3] / gb);

@@ -68,6 +68,8 @@ struct Order {
       submission.parameter = request.at("parameter");
     }
     submission.method = text(request, "method");
+    if (const std::string coding = text(request, "coding"); !coding.empty())
+      submission.coding = client::parse_coding(coding).value();
     submission.fp64_only = text(request, "precision") == "fp64";
     submission.panel_width = request.at("panel_width");
     submission.transpose = request.at("transpose");

@@ -20,7 +20,7 @@ from .factors import Factors, factor, hold
 from .group import Group
 from .here import solve as solve_here
 from .inputs import Matrix, Numbers, open_columns, open_loads, open_matrix
-from .job import (Job, Method, Precision, acknowledge, check_none_is_empty, job_of, job_options,
+from .job import (Coding, Job, Method, Precision, acknowledge, check_none_is_empty, job_of, job_options,
                   warn_the_caller)
 from .model import Model, request_for
 from .outcome import Outcome
@@ -60,12 +60,12 @@ class Client:
               id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
               conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-              keep: str | None = None, label: str = "", group: str = "",
+              keep: str | None = None, label: str = "", group: str = "", coding: Coding = "auto",
               timeout: float | None = None) -> Array:
         """As farsolve.solve."""
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label,
-                              group)
+                              group, coding)
         with ExitStack() as open_files:
             system = _open_system(a, b, scales, options, open_files)
             if {"A", "b"} <= system.keys() and 0 in (shape := system["b"].shape or ()):
@@ -77,12 +77,12 @@ class Client:
                id: str | None = None, method: Method = "auto",
                precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
                conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-               keep: str | None = None, label: str = "", group: str = "",
+               keep: str | None = None, label: str = "", group: str = "", coding: Coding = "auto",
                timeout: float | None = None) -> Job:
         """As farsolve.submit."""
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label,
-                              group)
+                              group, coding)
         with ExitStack() as open_files:
             system = _open_system(a, b, scales, options, open_files)
             job = acknowledge(self._session, id, system, options, deadline)
@@ -116,10 +116,12 @@ class Client:
     def lu_factor(self, a: Numbers | Model, *, id: str | None = None, method: Method = "auto",
                   precision: Precision = "auto", panel_width: int | None = None,
                   scales: Numbers | None = None, entry_error: float | None = None, keep: str | None = None,
-                  label: str = "", group: str = "", timeout: float | None = None) -> Factors:
+                  label: str = "", group: str = "", coding: Coding = "auto",
+                  timeout: float | None = None) -> Factors:
         """As farsolve.lu_factor. The options are those of solve."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, False, False, entry_error, keep, label, group)
+        options = job_options(method, precision, panel_width, False, False, entry_error, keep, label, group,
+                              coding)
         if callable(a) or isinstance(a, Iterator):
             raise InvalidInput("to factor rows that are computed, submit them with a b, and use lu_attach")
         with ExitStack() as open_files:
@@ -246,8 +248,8 @@ def solve(a: Matrix | Model, b: Numbers | None = None, *,
           id: str | None = None, method: Method = "auto",
           precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
           conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-          keep: str | None = None, label: str = "", group: str = "", timeout: float | None = None,
-          progress: bool | None = None, here: bool = False) -> Array:
+          keep: str | None = None, label: str = "", group: str = "", coding: Coding = "auto",
+          timeout: float | None = None, progress: bool | None = None, here: bool = False) -> Array:
     """Solves Ax = b on the cluster, and returns the verified x.
 
     Parameters
@@ -275,6 +277,9 @@ def solve(a: Matrix | Model, b: Numbers | None = None, *,
         "none" frees it at once. By default it stays for a day, if there is room.
     label : str, optional
         Your own words for the job, shown wherever it is listed.
+    coding : {"auto", "raw", "coded"}
+        "auto" sends a large array or file in fewer bytes, losing no bit, if it compresses. "raw" never does,
+        and "coded" does at any size.
     timeout : float, optional
         Seconds, for the whole call. Neither it nor Ctrl-C cancels the job.
     progress : bool, optional
@@ -314,20 +319,20 @@ def solve(a: Matrix | Model, b: Numbers | None = None, *,
     with Client(progress=progress) as client:
         return client.solve(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
                             transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
-                            keep=keep, label=label, group=group, timeout=timeout)
+                            keep=keep, label=label, group=group, coding=coding, timeout=timeout)
 
 
 def submit(a: Matrix | Model, b: Numbers | None = None, *,
            id: str | None = None, method: Method = "auto",
            precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
            conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-           keep: str | None = None, label: str = "", group: str = "", timeout: float | None = None,
-           progress: bool | None = None) -> Job:
+           keep: str | None = None, label: str = "", group: str = "", coding: Coding = "auto",
+           timeout: float | None = None, progress: bool | None = None) -> Job:
     """Uploads as solve does, and returns once the job is acknowledged. From then on it cannot be lost."""
     with Client(progress=progress) as client:
         return client.submit(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
                              transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
-                             keep=keep, label=label, group=group, timeout=timeout)
+                             keep=keep, label=label, group=group, coding=coding, timeout=timeout)
 
 
 def sweep(model: Model, parameters: Numbers, b: Numbers | None = None, *, group: str,

@@ -22,6 +22,7 @@ from .status import Json, Status
 
 Method = Literal["auto", "low-rank", "dense"]
 Precision = Literal["auto", "fp64"]
+Coding = Literal["auto", "raw", "coded"]
 
 
 @dataclass(frozen=True)
@@ -195,7 +196,8 @@ class Job:
 
 
 def job_options(method: Method, precision: Precision, panel_width: int | None, transpose: bool,
-                conjugate: bool, entry_error: float | None, keep: str | None, label: str, group: str) -> Json:
+                conjugate: bool, entry_error: float | None, keep: str | None, label: str, group: str,
+                coding: Coding = "auto") -> Json:
     """Checked here, since the service sees them only after the upload."""
     if precision not in ("auto", "fp64"):
         raise InvalidInput(f"precision is 'auto' or 'fp64', and not {precision!r}")
@@ -203,6 +205,8 @@ def job_options(method: Method, precision: Precision, panel_width: int | None, t
         raise InvalidInput(f"method is 'auto', 'low-rank' or 'dense', and not {method!r}")
     if method == "low-rank" and precision == "fp64":
         raise InvalidInput("precision 'fp64' implies the dense method, so it cannot go with 'low-rank'")
+    if coding not in ("auto", "raw", "coded"):
+        raise InvalidInput(f"coding is 'auto', 'raw' or 'coded', and not {coding!r}")
     if panel_width is not None and panel_width < 1:
         raise InvalidInput("panel_width must be 1 or more")
     for name, flag in (("transpose", transpose), ("conjugate", conjugate)):
@@ -214,7 +218,7 @@ def job_options(method: Method, precision: Precision, panel_width: int | None, t
         raise InvalidInput("conjugate needs transpose")
     if entry_error is not None and not 0 <= entry_error < 1:
         raise InvalidInput(f"entry_error is relative: from 0 to under 1, such as 1e-6, and not {entry_error}")
-    return {"method": method, "precision": precision, "panel_width": int(panel_width or 0),
+    return {"method": method, "precision": precision, "coding": coding, "panel_width": int(panel_width or 0),
             "transpose": bool(transpose), "conjugate": bool(conjugate), "keep": keep, "label": label,
             "group": group, "entry_error": None if entry_error is None else float(entry_error)}
 

@@ -25,7 +25,9 @@ ArrayLayout layout_of(const ByteSource& file, const FlatArray& array) {
           by_columns,
           by_columns ? kColumnGrain : 1,
           1,
-          array.encoding.rounding};
+          array.encoding.rounding,
+          true,
+          true};
 }
 
 class StoredFlat final : public StoredArray {
@@ -34,10 +36,17 @@ class StoredFlat final : public StoredArray {
       : StoredArray(layout_of(*file, array)), file_(std::move(file)), array_(array) {}
 
   void read(const Window& window, std::span<double> out) const override {
-    if (!layout.by_columns) return read_run(window.first_row * layout.cols, out);  // always whole rows
+    if (!layout.by_columns)  // whole rows, or a run within one
+      return read_run(window.first_row * layout.cols + window.first_col, out);
     const Index column = std::ssize(out) / window.cols;
     for (Index j = 0; j < window.cols; ++j)
       read_run((window.first_col + j) * layout.rows + window.first_row, out.subspan(j * column, column));
+  }
+  // Whole rows or whole columns.
+  void expect(const Window& window) const override {
+    const Bytes each = array_.encoding.entry_size();
+    const Index first = layout.by_columns ? window.first_col * layout.rows : window.first_row * layout.cols;
+    file_->expect(array_.offset + first * each, window.rows * window.cols * each);
   }
 
  private:

@@ -86,7 +86,8 @@ ArrayLayout layout_of(const hdf5::Description& dataset, const ArrayName& name) {
           by_columns,
           by_columns ? round_up(kColumnGrain, dataset.grain[1]) : dataset.grain[0],
           dataset.grain[!by_columns],
-          dataset.rounding};
+          dataset.rounding,
+          dataset.grain[0] == 1};
 }
 
 class Hdf5Array final : public StoredArray {

@@ -200,7 +200,8 @@ std::unique_ptr<RowSource> read_sparse(const ByteSource& file, const Header& hea
 class MatrixMarketArray final : public StoredArray {
  public:
   MatrixMarketArray(const Header& header, std::shared_ptr<const Scratch> entries)
-      : StoredArray({entries->name(), header.rows, header.cols, false, header.dtype, true, kColumnGrain, 1}),
+      : StoredArray({entries->name(), header.rows, header.cols, false, header.dtype, true, kColumnGrain, 1, 0,
+                     header.symmetry == Symmetry::general}),
         header_(header),
         width_(numbers_per_entry(header.dtype)),
         entries_(std::move(entries)) {}

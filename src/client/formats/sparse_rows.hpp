@@ -25,6 +25,7 @@ class SparseRows final : public RowSource {
   Index cols() const override { return cols_; }
   Dtype dtype() const override { return dtype_; }
   double rounding() const override { return rounding_; }
+  bool has_cheap_rows() const override { return true; }
   void read(Index first_row, std::span<double> out) const override {
     std::ranges::fill(out, 0);
     const Index width = numbers_per_entry(dtype_), end_row = first_row + std::ssize(out) / numbers_per_row();

@@ -18,6 +18,7 @@ constexpr Index kLeastSpilledRows = 1024;
 constexpr Bytes kWindowInMemory = 2 * kMiB, kSpilledWindow = 8 * kMiB;
 constexpr Bytes kWindowsAtOnce = 32 * kMiB;
 constexpr Index kMostReaders = 4;
+constexpr Bytes kGapWorthReading = 8 * kKiB;  // in place of another read
 
 template <class Entry>
 Buffer by_rows(const Window& window, const Buffer& by_columns) {
@@ -134,6 +135,26 @@ class Bands {
   std::deque<std::shared_ptr<const Band>> latest_;
 };
 
+// The same numbers in the same order, as a matrix by rows.
+class TransposedArray final : public StoredArray {
+ public:
+  explicit TransposedArray(const StoredArray& by_columns)
+      : StoredArray(turned(by_columns.layout)), array_(by_columns) {}
+
+  void read(const Window& window, std::span<double> out) const override { array_.read(turned(window), out); }
+  void expect(const Window& window) const override { array_.expect(turned(window)); }
+
+ private:
+  static Window turned(const Window& w) { return {w.first_col, w.cols, w.first_row, w.rows}; }
+  static ArrayLayout turned(ArrayLayout layout) {
+    std::swap(layout.rows, layout.cols);
+    layout.by_columns = false, layout.grain_rows = layout.grain_cols = 1;
+    return layout;
+  }
+
+  const StoredArray& array_;
+};
+
 class StoredRows final : public RowSource {
  public:
   explicit StoredRows(std::unique_ptr<StoredArray> array) : array_(std::move(array)), bands_(*array_) {}
@@ -151,6 +172,30 @@ class StoredRows final : public RowSource {
   bool lies_by_columns() const override {
     return array_->layout.by_columns && array_->layout.grain_rows <= kColumnGrain;
   }
+  bool has_cheap_rows() const override { return !has_bands(); }
+  std::unique_ptr<RowSource> transposed() const override {
+    const ArrayLayout& layout = array_->layout;
+    if (!layout.by_columns || !layout.has_cheap_columns) return nullptr;
+    return rows_of(std::make_unique<TransposedArray>(*array_));
+  }
+  void sample(std::span<const Index> rows, std::span<const Index> cols,
+              std::span<double> out) const override {
+    if (!array_->layout.is_flat || has_bands() || !std::ranges::is_sorted(cols))
+      return RowSource::sample(rows, cols, out);
+    const Index width = numbers_per_entry(dtype());
+    std::vector<double> run;
+    double* next = out.data();
+    for (const Index i : rows) {
+      for (auto first = cols.begin(), end = first; first != cols.end(); first = end) {
+        while (++end != cols.end() && (end[0] - end[-1]) * entry_bytes(dtype()) <= kGapWorthReading) continue;
+        run.resize((end[-1] - *first + 1) * width);
+        array_->read({i, 1, *first, end[-1] - *first + 1}, run);
+        for (auto j = first; j != end; ++j) next = std::copy_n(&run[(*j - *first) * width], width, next);
+      }
+    }
+  }
+  bool has_cheap_samples() const override { return array_->layout.is_flat; }
+  void expect(Index row) const override { array_->expect({row, 1, 0, cols()}); }
   void show(RowRange range, const BlockVisitor& visit) const override {
     const ArrayLayout& layout = array_->layout;
     const auto read = [&](const Window& window, std::span<double> out) { array_->read(window, out); };

@@ -16,7 +16,9 @@ struct ArrayLayout {
   bool by_columns = false;
   // Windows that are made of whole grains cost no more than their share of the file.
   Index grain_rows = 1, grain_cols = 1;
-  double rounding = 0;  // see RowSource
+  double rounding = 0;             // see RowSource
+  bool has_cheap_columns = false;  // if it lies by columns: any one costs no more than its share
+  bool is_flat = false;            // so does any run within a row, or within a column if it lies by columns
 };
 
 // So many rows make the reads from each column long enough.
@@ -31,6 +33,8 @@ class StoredArray {
   // Fills `out` with the window, column after column if the layout says so and else row after row, or throws
   // a Failure. Any number of threads may call it at once.
   virtual void read(const Window& window, std::span<double> out) const = 0;
+  // That window will be read soon.
+  virtual void expect(const Window&) const {}
 
   const ArrayLayout layout;
 };

@@ -22,6 +22,8 @@ constexpr int kMostLinks = 40;
 constexpr Seconds kFineStep{0.05}, kCoarseStep{2};
 // After a shorter read, the next ones may need the same pages.
 constexpr Bytes kLongRead = 256 * kKiB;
+// Linux may cut a longer hint short.
+constexpr Bytes kReadAhead = 128 * kKiB;
 
 FileStamp stamp_of(const struct stat& status) {
   return {std::int64_t(status.st_dev), std::int64_t(status.st_ino), status.st_size,
@@ -88,6 +90,11 @@ void InputFile::read(Bytes offset, Bytes size, void* out) const {
   if (got < 0) throw Failure(error(Code::invalid, "cannot read {}: {}", name(), std::strerror(errno)));
   if (got < size) refuse(*this, "is truncated at byte {}", offset + got);
   if (passes_through_ && size >= kLongRead) ::posix_fadvise(descriptor_, offset, size, POSIX_FADV_DONTNEED);
+}
+
+void InputFile::expect(Bytes offset, Bytes size) const {
+  for (Bytes done = 0; done < size; done += kReadAhead)
+    ::posix_fadvise(descriptor_, offset + done, std::min(kReadAhead, size - done), POSIX_FADV_WILLNEED);
 }
 
 bool InputFile::has_changed() const {

@@ -31,6 +31,8 @@ class ByteSource {
   virtual std::string name() const = 0;
   virtual Bytes size() const = 0;
   virtual void read(Bytes offset, Bytes size, void* out) const = 0;
+  // Those will be read soon.
+  virtual void expect(Bytes /*offset*/, Bytes /*size*/) const {}
 };
 
 // The sentence completes "<the file> ...".
@@ -59,6 +61,7 @@ class InputFile final : public ByteSource {
   std::string name() const override { return path_.string(); }
   Bytes size() const override { return size_; }
   void read(Bytes offset, Bytes size, void* out) const override;
+  void expect(Bytes offset, Bytes size) const override;
 
   int descriptor() const { return descriptor_; }
   // Whether it has been written since it was opened, or its name now means another file.

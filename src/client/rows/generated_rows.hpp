@@ -24,6 +24,13 @@ class GeneratedRows final : public RowSource {
                    rhs_.numbers().subspan(first_row * rhs_.numbers_per_row(), out.size() / cols()));
     for (Index i = 0; i < std::ssize(out) / numbers_per_row(); ++i) was_read_[first_row + i] = true;
   }
+  bool has_cheap_rows() const override { return true; }
+  void sample(std::span<const Index> rows, std::span<const Index> cols,
+              std::span<double> out) const override {
+    if (std::ssize(cols) == example_->n()) return example_->Example::fill_block(rows, cols, out);
+    example_->fill_block(rows, cols, out);
+  }
+  bool has_cheap_samples() const override { return example_->has_cheap_blocks(); }
 
   // The entries of b come with the rows: those of the rows not read so far are zero.
   RowsInMemory& rhs() const { return rhs_; }

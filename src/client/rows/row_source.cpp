@@ -37,6 +37,17 @@ void RowSource::show(RowRange range, const BlockVisitor& visit) const {
   });
 }
 
+void RowSource::sample(std::span<const Index> rows, std::span<const Index> cols,
+                       std::span<double> out) const {
+  const Index width = numbers_per_entry(dtype());
+  const Buffer whole = Buffer::allocate(numbers_per_row() * kNumberBytes);
+  double* next = out.data();
+  for (const Index i : rows) {
+    read(i, whole.as<double>());
+    for (const Index j : cols) next = std::copy_n(&whole.as<double>()[j * width], width, next);
+  }
+}
+
 void read_together(const RowSource& source, std::span<const RowsTo> targets) {
   if (!source.lies_by_columns()) {
     return in_parallel(std::ssize(targets),

@@ -53,6 +53,17 @@ class RowSource {
   virtual Index rows_at_once() const { return 1; }
   // Whether it lies so, and show() can fetch any rows. The more at a time, the cheaper each is.
   virtual bool lies_by_columns() const { return false; }
+  // Whether any one row, in any order, costs little more than its share of the whole.
+  virtual bool has_cheap_rows() const { return false; }
+  // If that holds for its columns: its transpose, which this must outlive. Otherwise null.
+  virtual std::unique_ptr<RowSource> transposed() const { return nullptr; }
+  // Fills `out` with the entries in these rows and these different columns, row after row. They only inform a
+  // choice, so nothing checks that they hold still.
+  virtual void sample(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out) const;
+  // False if a sample of a few columns costs as much as its whole rows.
+  virtual bool has_cheap_samples() const { return false; }
+  // That row will be read soon.
+  virtual void expect(Index /*row*/) const {}
   // Shows each entry of the rows once, from several threads, in the blocks that cost least. None comes from
   // a cache.
   virtual void show(RowRange range, const BlockVisitor& visit) const;

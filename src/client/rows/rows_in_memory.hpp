@@ -17,6 +17,7 @@ class RowsInMemory final : public RowSource {
   bool is_vector() const override { return is_vector_; }
   Dtype dtype() const override { return dtype_; }
   double rounding() const override { return rounding_; }
+  bool has_cheap_rows() const override { return true; }
   void read(Index first_row, std::span<double> out) const override;
 
   std::span<double> numbers() { return numbers_; }

@@ -108,6 +108,21 @@ void SteadyRows::read(Index first_row, std::span<double> out) const {
   next_row_ += std::ssize(out) / numbers_per_row();
 }
 
+std::unique_ptr<RowSource> SteadyRows::transposed() const {
+  std::unique_ptr<RowSource> columns = rows_->transposed();
+  if (!columns) return nullptr;
+  if (file_) return std::make_unique<SteadyRows>(file_, std::move(columns), times_tell_all_);
+  return std::make_unique<SteadyRows>(name_, std::move(columns),
+                                      is_computed_ ? Origin::computed : Origin::memory);
+}
+
+void SteadyRows::sample(std::span<const Index> rows, std::span<const Index> cols,
+                        std::span<double> out) const {
+  const Status outcome = capture([&] { rows_->sample(rows, cols, out); });
+  check_unchanged();  // first, since a change explains any other failure
+  outcome.value();
+}
+
 void SteadyRows::show(RowRange range, const BlockVisitor& visit) const {
   show_and_compare(range, Reader::fresh, visit);
 }

@@ -37,6 +37,12 @@ class SteadyRows final : public RowSource {
   Index rows_at_once() const override { return rows_->rows_at_once(); }
   bool lies_by_columns() const override { return rows_->lies_by_columns(); }
   void read(Index first_row, std::span<double> out) const override;
+  bool has_cheap_rows() const override { return rows_->has_cheap_rows(); }
+  // It has checksums and watches of its own, so its reader asks it whether it is unchanged.
+  std::unique_ptr<RowSource> transposed() const override;
+  void sample(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out) const override;
+  bool has_cheap_samples() const override { return rows_->has_cheap_samples(); }
+  void expect(Index row) const override { rows_->expect(row); }
   void show(RowRange range, const BlockVisitor& visit) const override;
   // One at a time, and nobody may be reading when it begins.
   std::unique_ptr<Watch> watch(RowRange range, const BlockVisitor& inspect) const override;

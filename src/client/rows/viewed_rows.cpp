@@ -16,6 +16,35 @@ void widen(const float* first, const ArrayView& lines, double* out) {
 
 }  // namespace
 
+class ViewedRows::Transposed final : public ViewedRows {
+ public:
+  explicit Transposed(const ViewedRows& original)
+      : ViewedRows(original.view_.transposed(), original.numbers_), original_(original) {}
+
+ private:
+  std::shared_ptr<void> hold() const override { return original_.hold(); }
+
+  const ViewedRows& original_;
+};
+
+std::unique_ptr<RowSource> ViewedRows::transposed() const {
+  return lies_by_columns() ? std::make_unique<Transposed>(*this) : nullptr;
+}
+
+void ViewedRows::sample(std::span<const Index> rows, std::span<const Index> cols,
+                        std::span<double> out) const {
+  const Index width = numbers_per_entry(dtype());
+  const auto pick = [&](const auto* numbers) {
+    double* next = out.data();
+    for (const Index i : rows) {
+      for (const Index j : cols)
+        next = std::copy_n(numbers + (i * view_.row_stride + j * view_.col_stride) * width, width, next);
+    }
+  };
+  const std::shared_ptr<void> held = hold();
+  numbers_ == Numbers::float32 ? pick(reinterpret_cast<const float*>(view_.data)) : pick(view_.data);
+}
+
 double ViewedRows::rounding() const { return numbers_ == Numbers::float32 ? kFloat32Rounding : 0; }
 
 void ViewedRows::read(Index first_row, std::span<double> out) const {

@@ -21,6 +21,10 @@ class ViewedRows : public RowSource {
   double rounding() const override;
   bool lies_by_columns() const override { return view_.lies_by_columns(); }
   void read(Index first_row, std::span<double> out) const override;
+  bool has_cheap_rows() const override { return !lies_by_columns(); }
+  std::unique_ptr<RowSource> transposed() const override;
+  void sample(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out) const override;
+  bool has_cheap_samples() const override { return true; }
   void show(RowRange range, const BlockVisitor& visit) const override;
   void glance(RowRange range, const BlockVisitor& visit) const override;
 
@@ -29,6 +33,8 @@ class ViewedRows : public RowSource {
   virtual std::shared_ptr<void> hold() const { return nullptr; }
 
  private:
+  class Transposed;
+
   void copy(const Window& window, bool by_columns, std::span<double> out) const;
 
   const ArrayView view_;

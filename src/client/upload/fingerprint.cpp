@@ -48,6 +48,28 @@ void Fingerprint::add_terms(Sum& sum, Index first, std::span<const double> numbe
   }
 }
 
+const std::vector<Word>& Fingerprint::row_weights() const {
+  std::call_once(has_row_weights_, [&] {
+    row_weights_.resize(parts_.n);
+    for (Index i = 0; Word & r : row_weights_) r = weight(row_key_, i++);
+  });
+  return row_weights_;
+}
+
+void Fingerprint::add_column(Sum& sum, Index col, std::span<const double> numbers) const {
+  const std::vector<Word>& r = row_weights();
+  if (parts_.dtype != pb::COMPLEX128)
+    return add_line(sum, weight(column_key_, col), r.data(), numbers.data(), parts_.n);
+  std::array<double, 1024> one_part;
+  for (Index first = 0; first < parts_.n; first += std::ssize(one_part)) {
+    const Index count = std::min(std::ssize(one_part), parts_.n - first);
+    for (const Index part : {0, 1}) {
+      for (Index k = 0; k < count; ++k) one_part[k] = numbers[2 * (first + k) + part];
+      add_line(sum, weight(column_key_, 2 * col + part), &r[first], one_part.data(), count);
+    }
+  }
+}
+
 Fingerprint::Sum Fingerprint::sum_of(const MatrixPiece& piece, std::span<const double> numbers) const {
   const Index width = numbers_per_entry(parts_.dtype), length = piece.columns.count * width;
   require(std::ssize(numbers) == piece.entries() * width && piece.rows * width <= kTurnedAtOnce,

@@ -29,18 +29,21 @@ class Fingerprint {
   Sum sum_of(const MatrixPiece& piece, std::span<const double> numbers) const;
   // Adds to `sum` the terms of consecutive numbers of A, from entry `first` on, row after row.
   void add_terms(Sum& sum, Index first, std::span<const double> numbers) const;
+  // The same for one whole column.
+  void add_column(Sum& sum, Index col, std::span<const double> numbers) const;
   void add(const Sum& terms);
   // A SHA-256 of F and the shape.
   std::string hex() const;
 
  private:
   const std::vector<std::uint64_t>& column_weights() const;
+  const std::vector<std::uint64_t>& row_weights() const;
 
   MatrixParts parts_;
   std::uint64_t row_key_ = 0, column_key_ = 0;
   // Made when first needed, since a shape that is about to be refused may be of any size.
-  mutable std::once_flag has_weights_;
-  mutable std::vector<std::uint64_t> column_weights_;
+  mutable std::once_flag has_weights_, has_row_weights_;
+  mutable std::vector<std::uint64_t> column_weights_, row_weights_;
   Sum sum_ = {};
 };
 

@@ -84,9 +84,22 @@ std::optional<HomeChooser::Ticket> HomeChooser::choose(Index part, Instant now) 
     ++site->diverted_here;
     home = site->homes[std::uint32_t(std::uint32_t(part) * kGoldenRatio) * site->homes.size() >> 32];
   }
-  site->flights.push_back({taken_, now});
-  ++site->taken;
-  return Ticket{home, taken_++};
+  return issue(home, now);
+}
+
+HomeChooser::Ticket HomeChooser::follow(Index home) {
+  const std::lock_guard lock(mutex_);
+  const Instant now = std::chrono::steady_clock::now();
+  Site& site = sites_[site_of_[home]];
+  site.dealt += site.is_being_rated(now);
+  return issue(home, now);
+}
+
+HomeChooser::Ticket HomeChooser::issue(Index home, Instant now) {
+  Site& site = sites_[site_of_[home]];
+  site.flights.push_back({taken_, now});
+  ++site.taken;
+  return {home, taken_++};
 }
 
 void HomeChooser::find_late_parts(Instant now) {

@@ -34,6 +34,8 @@ class HomeChooser {
   // Nothing if the part has to wait.
   std::optional<Ticket> try_take(Index part, Instant now);
   Ticket take(Index part);
+  // For a part that belongs with an earlier one, which went to `home`. It never waits.
+  Ticket follow(Index home);
   // For every ticket, once its request has ended.
   void give_back(const Ticket& ticket, bool stored, Instant now = std::chrono::steady_clock::now());
 
@@ -61,6 +63,7 @@ class HomeChooser {
   };
 
   std::optional<Ticket> choose(Index part, Instant now);
+  Ticket issue(Index home, Instant now);
   bool is_too_slow(const Site& site) const;
   void find_late_parts(Instant now);
   void note_overtaking(Index number, Seconds late_after);

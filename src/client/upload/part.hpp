@@ -17,7 +17,7 @@ struct Part {
   Index first = 0;      // entry of the whole array
   Index count = 0;
   bool is_piece = false;        // it is only some of that part's rows
-  std::string sha256 = {};      // once it has been read
+  std::string sha256 = {};      // once it has been read. Of a slab, its sum
   Fingerprint::Sum terms = {};  // likewise, if it is of an A that has only this sender
   const char* side = nullptr;   // of a patch: R or C
   std::string waypoints = {};   // of its digest, until it is sent

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "client/rows/parallel.hpp"
@@ -10,6 +11,9 @@
 
 namespace farsolve::client {
 namespace {
+
+// A lane is a worker, which has one core. This many keep it busy across a long round trip.
+constexpr Index kMostInLane = 8;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -60,12 +64,26 @@ void SendQueue::await_room(Bytes size) {
 }
 
 void SendQueue::add(Bytes size, std::function<void()> send, Seconds delay) {
+  enqueue({size, std::move(send), now() + delay}, delay <= Seconds(0));
+}
+
+void SendQueue::add_in_lane(Index lane, Bytes size, std::function<void()> send) {
+  (std::lock_guard(mutex_), running_in_.try_emplace(lane));
+  enqueue({size, std::move(send), now(), lane}, true);
+}
+
+void SendQueue::enqueue(Send send, bool is_due) {
   const std::lock_guard lock(mutex_);
-  waiting_.push_back({size, std::move(send), now() + delay});
+  const Bytes size = waiting_.emplace_back(std::move(send)).size;
   held_ += size, held_by_all_ += size;
   if (std::ssize(threads_) < std::min(++unfinished_, requests_within(memory_)))
     try_to_start(threads_, [this](std::stop_token) { work(); });
-  delay > Seconds(0) ? work_came_.notify_one() : make_all_due();
+  is_due ? make_all_due() : work_came_.notify_one();
+}
+
+std::list<SendQueue::Send>::iterator SendQueue::next_in_turn() {
+  return std::ranges::find_if(
+      waiting_, [&](const Send& send) { return !send.lane || running_in_.at(*send.lane) < kMostInLane; });
 }
 
 void SendQueue::make_all_due() {
@@ -90,9 +108,10 @@ std::shared_ptr<Bytes> SendQueue::reserve_all() {
 void SendQueue::work() {
   std::unique_lock lock(mutex_);
   while (state_ != State::closing) {
-    if (state_ != State::sending || waiting_.empty()) {
+    const auto next = next_in_turn();
+    if (state_ != State::sending || next == waiting_.end()) {
       work_came_.wait(lock);
-    } else if (const Seconds early = waiting_.front().due - now(); early > Seconds(0)) {
+    } else if (const Seconds early = next->due - now(); early > Seconds(0)) {
       work_came_.wait_for(lock, early);
     } else {
       send_next(lock);
@@ -103,8 +122,9 @@ void SendQueue::work() {
 // Only the send itself allocates: an exception from the rest would end the caller's process.
 void SendQueue::send_next(std::unique_lock<std::mutex>& lock) {
   std::list<Send> taken;
-  taken.splice(taken.begin(), waiting_, waiting_.begin());
+  taken.splice(taken.begin(), waiting_, next_in_turn());
   Send& send = taken.front();
+  if (send.lane) ++running_in_.at(*send.lane);
   const Index round = round_;
   lock.unlock();
   std::exception_ptr problem;
@@ -115,6 +135,7 @@ void SendQueue::send_next(std::unique_lock<std::mutex>& lock) {
     problem = std::current_exception();
   }
   lock.lock();
+  if (send.lane) --running_in_.at(*send.lane);
   if (!problem) {
     held_ -= send.size, held_by_all_ -= send.size, --unfinished_;
   } else {

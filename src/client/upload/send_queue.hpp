@@ -5,8 +5,10 @@
 #include <exception>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -31,7 +33,11 @@ class SendQueue {
   // `send` holds `size` bytes, for which there is room. If this throws, it is not added. It begins after
   // `delay`, or with a later one that has none, or once a call would wait for it alone.
   void add(Bytes size, std::function<void()> send, Seconds delay = {});
+  // The same, but only a few of one lane run at once, and those of other lanes pass the rest.
+  void add_in_lane(Index lane, Bytes size, std::function<void()> send);
   void drain();
+  // What all queues of the process hold. Any thread may ask.
+  Bytes held() const { return held_by_all_; }
   // Takes all the memory for the caller, while the result lives. Null if any queue is using some.
   [[nodiscard]] std::shared_ptr<Bytes> reserve_all();
 
@@ -40,9 +46,12 @@ class SendQueue {
     Bytes size;
     std::function<void()> run;
     Instant due;
+    std::optional<Index> lane = {};
   };
   enum class State { sending, failed, failure_reported, closing };
 
+  void enqueue(Send send, bool is_due);
+  std::list<Send>::iterator next_in_turn();
   void make_all_due();
   void work();
   void send_next(std::unique_lock<std::mutex>& lock);
@@ -51,6 +60,7 @@ class SendQueue {
   std::mutex mutex_;
   std::condition_variable work_came_, work_ended_;
   std::list<Send> waiting_;
+  std::map<Index, Index> running_in_;  // each lane
   Bytes held_ = 0;
   std::atomic<Bytes>& held_by_all_;
   Index unfinished_ = 0;

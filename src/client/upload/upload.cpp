@@ -8,6 +8,7 @@
 #include "client/rows/complex_rows.hpp"
 #include "client/rows/parallel.hpp"
 #include "client/rows/steady_rows.hpp"
+#include "client/upload/coded_upload.hpp"
 #include "client/upload/job_options.hpp"
 #include "client/upload/model_upload.hpp"
 #include "client/upload/part_reader.hpp"
@@ -139,12 +140,21 @@ bool has_all(const std::vector<std::string>& matrix, const PartDigests& own) {
 }
 
 // Returns what the commit says of the matrix, besides the digests in `parts`.
-Json send_and_assemble(Uploader& uploader, const Submission& submission, std::vector<Part>& parts) {
+// If it is `coded`, its slabs take the place of its parts.
+Json send_and_assemble(Uploader& uploader, const Submission& submission, std::vector<Part>& parts,
+                       CodedUpload* coded) {
   Json matrix = Json::object();
   const RowSource* const a = submission.matrix;
   Bytes size = a ? a->rows() * a->numbers_per_row() * kNumberBytes : 0;
   for (const Part& part : parts) size += part.kind == "patch" ? part.size() : 0;
   const Bytes memory = upload_memory(size, submission.least_memory);
+  if (coded) {
+    matrix = coded->send(memory);
+    const auto is_of_b = [](const Part& part) { return part.kind == "rhs"; };
+    const auto first = std::ranges::find_if(parts, is_of_b);
+    uploader.send({first, std::find_if_not(first, parts.end(), is_of_b)}, memory, nullptr, size);
+    return matrix;
+  }
   if (submission.matrix || !submission.matrix_of.empty()) {
     Fingerprint fingerprint(submission.id, uploader.cut());
     uploader.send(parts, memory, &fingerprint);
@@ -254,7 +264,7 @@ std::optional<Json> submit_whole(Failover& cluster, Submission submission, Dtype
                                  const UploadObserver& observer) {
   const RowSource *const a = submission.matrix, &b = *submission.rhs;
   if ((!a && submission.matrix_of.empty()) || submission.patch || submission.scales ||
-      (a && a->access() != RowSource::Access::any_order) ||
+      (a && (a->access() != RowSource::Access::any_order || submission.coding == Coding::coded)) ||
       b.dtype() != common_dtype(b.dtype(), matrix_dtype))
     return std::nullopt;
   const MatrixParts cut{b.rows(), matrix_dtype};
@@ -307,6 +317,8 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
   }
   const ComplexRows complex_rhs(*submission.rhs);
   Uploader uploader(cluster, submission.id, observer);
+  std::optional<CodedUpload> coded;
+  if (submission.matrix) coded.emplace(uploader, submission);
   std::vector<double> scales;
   std::optional<RhsAndScales> rhs_and_scales;
   std::vector<Part> parts;
@@ -318,7 +330,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
   const bool is_only_sender = submission.matrix || !submission.matrix_of.empty();
   uploader.stop_at_other_numbers(is_rereadable(submission));
   for (int round = 1, names_tried = 0;;) {
-    bool knows_the_loss = false;
+    bool knows_the_loss = false, is_coded = false;
     const Status opened = capture([&] {
       if (is_only_sender) submission.run = private_run_of(submission, names_tried);
       const bool is_first = parts.empty();
@@ -332,11 +344,14 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
         }
         if (!scales.empty()) uploader.open(shape_of(submission, matrix_dtype, true));
       }
+      is_coded = coded && coded->settle_form();
       knows_the_loss = submission.matrix && !is_first && uploader.learn_what_is_wanted();
       // Asking waits for every worker, which takes longer than sending a small b again.
       if (submission.matrix ? !knows_the_loss : entries_beside_matrix(submission) > kSmallRhs)
         uploader.learn_what_is_stored();
     });
+    if (!opened && is_unknown(opened.error()) && coded && round++ < kMaxRounds)
+      continue;  // before its cut came
     if (!opened) return drop_if_invalid(opened.error()), opened.error();
     tries.has_seen_it_uploading |= uploader.job().at("state") == "uploading";
     if (parts.empty()) {
@@ -353,7 +368,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
       }
     }
     const auto job = capture([&] {
-      Json matrix = send_and_assemble(uploader, submission, parts);
+      Json matrix = send_and_assemble(uploader, submission, parts, is_coded ? &*coded : nullptr);
       // Another client may have sent what was lost, in a run of its own.
       if (!tries.assembled.is_null() && !matrix.contains("matrix_parts") &&
           status(cluster, submission.id)->at("takes_parts") == false)

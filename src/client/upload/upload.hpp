@@ -8,6 +8,7 @@
 #include "client/http/failover.hpp"
 #include "client/rows/row_source.hpp"
 #include "client/upload/allowance.hpp"
+#include "client/upload/coding.hpp"
 #include "client/upload/patch.hpp"
 #include "core/api/parts.hpp"
 
@@ -55,7 +56,8 @@ struct Submission {
   std::string keep = {};           // see parse_keep(); if it is empty, the matrix ends as a cache
   bool only_needs_result = false;  // so once there is one, the acknowledgement is not awaited
   std::string method = "auto";
-  bool looks_dense = false;  // a sample of the matrix does not compress
+  Coding coding = Coding::automatic;  // of `matrix`
+  bool looks_dense = false;           // a sample of the matrix does not compress
   // Each unknown's typical size, and the relative error of A's and b's entries. Without them, a load case has
   // those of `matrix_of`.
   const RowSource* scales = nullptr;

@@ -19,6 +19,7 @@ constexpr char kNumbers[] = "application/octet-stream";
 // Once fewer parts than this are left, a worker that has died would hold up the whole job.
 constexpr Index kLastFewParts = 4;
 constexpr Index kModelPartsAtOnce = 8;
+constexpr Bytes kUsualSlab = 2 * kMiB;
 
 Buffer record_of(const Part& rows, std::string_view bytes) {
   const Index n = rows.source->cols();
@@ -84,13 +85,43 @@ void Uploader::open(const Json& shape) {
   closed_ = !plan_.at("takes_parts").get<bool>();
   run_ = shape.at("run");
   met_other_numbers_ = sends_only_wanted_ = false;
+  bands_ = 0;
   stored_.clear();
+}
+
+Result<std::string> Uploader::fetch_cut() {
+  std::string bytes;
+  Request request{"GET", path_ + "/cut?run=" + escape(run_)};
+  request.sink = [&](Bytes offset, std::string_view piece) {
+    if (offset + std::ssize(piece) > kMaxPartBytes) throw Failure(unexpected_reply());
+    bytes.resize(offset), bytes += piece;
+  };
+  const Result<Json> reply = cluster_.call(request);
+  return reply ? Result<std::string>(std::move(bytes)) : reply.error();
+}
+
+bool Uploader::put_cut(const std::string& bytes, const std::string& digest, const codec::Cut& cut) {
+  const std::string target = fmt::format("{}/cut?run={}&n={}&dtype={}&sha256={}", path_, escape(run_),
+                                         cut.n(), name_of(cut.dtype()), digest);
+  const Result<Json> reply = call_with_room({"PUT", target, bytes, kNumbers});
+  if (!reply && reply.error().code == Code::conflict) return false;
+  plan_["cut_sha256"] = reply->at("cut_sha256");
+  if (cut_sha256() != digest) return true;
+  plan_.erase("whole_part_homes");
+  plan_.update(reply.value());
+  if (plan_.at("homes").empty()) throw Failure(unexpected_reply());
+  homes_ = std::make_shared<HomeChooser>(plan_, cut.strips(), kUsualSlab);
+  bands_ = cut.bands();
+  homes_of_strips_.clear();
+  return true;
 }
 
 void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
   stored_.clear();
   if (closed_ || !resumed_) return;
-  const std::string query = "?run=" + escape(run_) + (if_begun ? fmt::format("&if_begun={}", *if_begun) : "");
+  const std::string query = "?run=" + escape(run_) +
+                            (if_begun ? fmt::format("&if_begun={}", *if_begun) : "") +
+                            (bands_ > 0 ? "&cut=" + cut_sha256() : "");
   const Endpoint asked = if_begun ? endpoint(homes_->usual_home(*if_begun)) : Endpoint{};
   const Json stored = cluster_.call({"GET", path_ + "/parts" + query}, asked).value();
   for (const std::string kind : {"matrix", "rhs", "patch"}) {
@@ -163,14 +194,15 @@ std::vector<Part> Uploader::rhs_parts(const RowSource& rhs) const {
   return parts;
 }
 
-void Uploader::send(std::span<Part> parts, Bytes memory, const Fingerprint* fingerprint) {
+void Uploader::send(std::span<Part> parts, Bytes memory, const Fingerprint* fingerprint, Bytes before) {
   PartReader reader({parts, memory, [this](const Part& part) { return needed(part); }, fingerprint});
-  Bytes total = 0;
+  Bytes total = before;
   for (const Part& part : parts) total += part.size();
   Bytes done = total;
   for (const Part* part : reader.parts()) done -= part->size();
   const Index count = std::ssize(reader.parts());
   Index left = count;
+  std::mutex counting;
   is_ending_ = false;
   in_parallel(count, reader.takers(), [&](Index i) {
     Part& part = *reader.parts()[i];
@@ -183,12 +215,17 @@ void Uploader::send(std::span<Part> parts, Bytes memory, const Fingerprint* fing
       put(part, reader.take(i), nullptr);
     }
     std::string().swap(part.waypoints);
-    const std::lock_guard lock(observer_mutex_);
-    is_ending_ = --left < kLastFewParts && is_private_run(run_);
-    observer_.on_progress(done += part.size(), total);
+    const std::lock_guard lock(counting);
+    note_progress(done += part.size(), total, --left);
   });
   is_ending_ = false;
   reader.finish();
+}
+
+void Uploader::note_progress(Bytes done, Bytes total, Index left) {
+  const std::lock_guard lock(observer_mutex_);
+  is_ending_ = left < kLastFewParts && is_private_run(run_);
+  observer_.on_progress(done, total);
 }
 
 bool Uploader::holds(const Part& part) const {
@@ -198,16 +235,36 @@ bool Uploader::holds(const Part& part) const {
 
 void Uploader::send(const Part& part, const Body& body) { put(part, body, nullptr); }
 
-void Uploader::put(const Part& part, Body body, const std::function<Body()>& read_again) {
-  if (!needed(part)) return;
+void Uploader::refuse_other_numbers(const Part& part) {
   if (stops_at_other_numbers_ && part.kind == "matrix" && holds_any(part.index) &&
       plan_.at("job").at("state") == "uploading") {
     met_other_numbers_ = true;
     throw Failure(
         error(Code::conflict, "other numbers are being uploaded as job {}; choose another id", id_));
   }
+}
+
+// A strip's slabs follow the first, wherever that has gone.
+HomeChooser::Ticket Uploader::ticket_for(Index part) {
+  if (bands_ == 0) return homes_->take(part);
+  const Index strip = part / bands_;
+  std::unique_lock lock(strips_mutex_);
+  if (homes_of_strips_.contains(strip)) return homes_->follow(homes_of_strips_[strip]);
+  lock.unlock();
+  const HomeChooser::Ticket own = homes_->take(strip);
+  lock.lock();
+  const Index home = homes_of_strips_.try_emplace(strip, own.home).first->second;
+  if (home == own.home) return own;
+  homes_->give_back(own, false);
+  return homes_->follow(home);
+}
+
+void Uploader::put(const Part& part, Body body, const std::function<Body()>& read_again) {
+  if (!needed(part)) return;
+  refuse_other_numbers(part);
   bool stored = false;
-  const auto ticket = part.kind != "matrix" ? std::nullopt : std::optional(homes_->take(part.index));
+  const bool is_slab = part.kind == "matrix" && bands_ > 0;
+  const auto ticket = part.kind != "matrix" ? std::nullopt : std::optional(ticket_for(part.index));
   const std::shared_ptr<void> on_exit(nullptr, [&, homes = homes_](void*) {
     if (ticket) homes->give_back(*ticket, stored);
   });
@@ -216,15 +273,17 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
   // Or the small patches of a chain would all lie on the same few workers.
   if (part.kind == "patch") home = home_of(part.index + Index(checksum(id_) % kMaxOrder));
   Request request{.method = "PUT", .content_type = kNumbers, .lent_size = body.bytes.size()};
-  const std::string query =
-      body.query() + (part.waypoints.empty() ? "" : "&waypoints=" + to_hex(part.waypoints));
+  const std::string digests =
+      is_slab ? fmt::format("{}&cut={}&sum={}", to_hex(sha256(body.bytes.view())), cut_sha256(), part.sha256)
+              : part.sha256 + body.query() +
+                    (part.waypoints.empty() ? "" : "&waypoints=" + to_hex(part.waypoints));
   request.target_at = [&](const std::string& keeper) {
     const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
                         : part.kind == "patch"
                             ? fmt::format("patch_rows={}&patch_cols={}", patch_rows_, patch_cols_)
                             : "home=" + escape(keeper) + leaving_query(plan_, run_);
-    return fmt::format("{}/{}/{}?run={}&n={}&dtype={}&{}&sha256={}{}", path_, part.kind, part.index,
-                       escape(run_), cut().n, name_of(part.dtype), detail, part.sha256, query);
+    return fmt::format("{}/{}/{}?run={}&n={}&dtype={}&{}&sha256={}", path_, is_slab ? "slabs" : part.kind,
+                       part.index, escape(run_), cut().n, name_of(part.dtype), detail, digests);
   };
   request.target = request.target_at(home.name);
   request.is_urgent = [this] { return is_ending_.load(); };
@@ -239,7 +298,8 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
     return bytes;
   };
   request.on_asked_for = [&] { waiting = nullptr; };
-  sent_ += stored = call_while_open(request, ticket ? entrance_for(part.index, home) : home).has_value();
+  sent_ += stored =
+      call_while_open(request, ticket && !is_slab ? entrance_for(part.index, home) : home).has_value();
 }
 
 void Uploader::send_pieces(const Buffer& all) {

@@ -10,6 +10,7 @@
 #include "client/upload/part_reader.hpp"
 #include "client/upload/silent_homes.hpp"
 #include "client/upload/upload.hpp"
+#include "codec/slabs/cut.hpp"
 
 namespace farsolve::client {
 
@@ -48,6 +49,15 @@ class Uploader {
   // Voids all that the upload holds, from any sender.
   void abort();
 
+  // Whether the upload may be coded, and the cut that is in force if it is.
+  bool takes_slabs() const { return plan_.value("takes_slabs", false); }
+  std::string cut_sha256() const { return plan_.value("cut_sha256", ""); }
+  // The bytes of that cut.
+  Result<std::string> fetch_cut();
+  // Offers a cut. If it is then the one in force, the parts of A are its slabs until the next opening.
+  // Returns false if the job takes none.
+  bool put_cut(const std::string& bytes, const std::string& digest, const codec::Cut& cut);
+
   MatrixParts cut() const { return {plan_.at("n"), matrix_dtype()}; }
   Dtype matrix_dtype() const { return matrix_dtype_in(plan_); }
   const Json& job() const { return plan_.at("job"); }  // as open() found it
@@ -57,6 +67,9 @@ class Uploader {
   Index sent() const { return sent_; }
   bool holds(const Part& part) const;
   bool holds_any(Index part_of_a) const { return stored_.contains({"matrix", part_of_a}); }
+  bool needed(const Part& part) const;
+  // See stop_at_other_numbers(). The part is needed.
+  void refuse_other_numbers(const Part& part);
   // Equal for the parts of A that have the same home.
   Index home_number(Index part) const;
   Endpoint home_of(Index part) const;
@@ -67,7 +80,10 @@ class Uploader {
   std::vector<Part> rhs_parts(const RowSource& rhs) const;
 
   // Fills in every part's digest, and its terms if there is a fingerprint, and sends those that are needed.
-  void send(std::span<Part> parts, Bytes memory, const Fingerprint* fingerprint = nullptr);
+  // Progress counts from `before`.
+  void send(std::span<Part> parts, Bytes memory, const Fingerprint* fingerprint = nullptr, Bytes before = 0);
+  // For whoever sends parts one by one, of which so many are `left`.
+  void note_progress(Bytes done, Bytes total, Index left);
   // Sends one, if it is needed, whose digest is filled in.
   void send(const Part& part, const Body& body);
   // Sends those that are needed of piece records that have the same home.
@@ -98,7 +114,7 @@ class Uploader {
   Result<Json> commit(const Json& submission);
 
  private:
-  bool needed(const Part& part) const;
+  HomeChooser::Ticket ticket_for(Index part);
   Endpoint endpoint(Index number) const;
   // Without `read_again`, it holds the body until it is stored.
   void put(const Part& part, Body body, const std::function<Body()>& read_again);
@@ -113,7 +129,10 @@ class Uploader {
   std::mutex observer_mutex_;
   Json plan_;
   std::shared_ptr<HomeChooser> homes_;  // by that plan
-  std::shared_ptr<void> patience_;      // from when it is open
+  Index bands_ = 0;                     // of the cut, if the parts of A are slabs
+  std::mutex strips_mutex_;
+  std::map<Index, Index> homes_of_strips_;
+  std::shared_ptr<void> patience_;  // from when it is open
   std::string run_;
   Index rhs_count_ = 1;
   Index patch_rows_ = 0, patch_cols_ = 0;

@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstring>
 
+#include "core/vectorize.hpp"
+
 namespace farsolve::codec {
 namespace {
 
@@ -10,6 +12,16 @@ static_assert(std::endian::native == std::endian::little, "words are stored as t
 
 // Of a line. Their weights stay in the cache while all lines pass.
 constexpr Index kPlacesAtOnce = 1024;
+
+FARSOLVE_VECTORIZED void separate_parts(const double* __restrict entries, Index count,
+                                        double* __restrict real, double* __restrict imaginary) {
+  for (Index k = 0; k < count; ++k) real[k] = entries[2 * k], imaginary[k] = entries[2 * k + 1];
+}
+
+std::uint64_t weight_of(const std::vector<std::uint64_t>& all, Index k) {
+  require(k >= 0 && k < std::ssize(all), "the block lies within the matrix");
+  return all[k];
+}
 
 }  // namespace
 
@@ -32,57 +44,79 @@ Result<Terms> Terms::decode(std::string_view bytes) {
 
 Identity::Identity(std::string_view key, Index rows, Index cols, Dtype dtype)
     : seed_(sha256(fmt::format("farsolve matrix {} {} {} {}", rows, cols, name_of(dtype), key))),
-      dtype_(dtype),
-      of_rows_(rows),
-      of_cols_(cols) {
+      dtype_(dtype) {
+  for (const int draw : {0, 1}) of_rows_[draw].resize(rows), of_cols_[draw].resize(cols);
   for (Index k = 0; k < std::max(rows, cols); ++k) {
-    const Digest random = sha256(seed_ + std::to_string(k));
-    if (k < rows) std::memcpy(&of_rows_[k], random.data(), sizeof(Weights));
-    if (k < cols) std::memcpy(&of_cols_[k], random.data() + sizeof(Weights), sizeof(Weights));
+    std::uint64_t random[4];
+    std::memcpy(random, sha256(seed_ + std::to_string(k)).data(), sizeof random);
+    for (const int draw : {0, 1}) {
+      if (k < rows) of_rows_[draw][k] = random[draw];
+      if (k < cols) of_cols_[draw][k] = random[2 + draw];
+    }
   }
 }
 
 Terms Identity::of_rows(std::span<const Index> rows, std::span<const Index> cols,
                         std::span<const double> block) const {
-  return terms(of_rows_, rows, of_cols_, cols, block);
+  return of_block(of_rows_, rows, of_cols_, cols, block);
 }
 
 Terms Identity::of_columns(std::span<const Index> rows, std::span<const Index> cols,
                            std::span<const double> block) const {
-  return terms(of_cols_, cols, of_rows_, rows, block);
+  return of_block(of_cols_, cols, of_rows_, rows, block);
 }
 
-Terms Identity::terms(std::span<const Weights> of_lines, std::span<const Index> lines,
-                      std::span<const Weights> of_places, std::span<const Index> places,
-                      std::span<const double> block) const {
+Terms Identity::of_row(Index row, std::span<const double> numbers) const {
+  return of_line(of_rows_, row, of_cols_, numbers);
+}
+
+Terms Identity::of_column(Index col, std::span<const double> numbers) const {
+  return of_line(of_cols_, col, of_rows_, numbers);
+}
+
+Terms Identity::of_block(const Weights& of_lines, std::span<const Index> lines, const Weights& of_places,
+                         std::span<const Index> places, std::span<const double> block) const {
   const Index parts = numbers_per_entry(dtype_), length = std::ssize(places);
   require(std::ssize(block) == std::ssize(lines) * length * parts, "the block has those rows and columns");
-  const auto weight_of = [](std::span<const Weights> all, Index k, int draw) {
-    require(k >= 0 && k < std::ssize(all), "the block lies within the matrix");
-    return all[k][draw];
-  };
   Terms terms;
   std::array<std::array<std::uint64_t, kPlacesAtOnce>, 2> weights;
-  std::array<double, kPlacesAtOnce> one_part;
   for (Index first = 0; first < length; first += kPlacesAtOnce) {
     const Index count = std::min(kPlacesAtOnce, length - first);
     for (Index k = 0; k < count; ++k) {
-      for (const int draw : {0, 1}) weights[draw][k] = weight_of(of_places, places[first + k], draw);
+      for (const int draw : {0, 1}) weights[draw][k] = weight_of(of_places[draw], places[first + k]);
     }
-    for (Index line = 0; line < std::ssize(lines); ++line) {
-      for (Index part = 0; part < parts; ++part) {
-        const double* numbers = &block[(line * length + first) * parts + part];
-        if (parts == 2) {
-          for (Index k = 0; k < count; ++k) one_part[k] = numbers[2 * k];
-          numbers = one_part.data();
-        }
-        for (const int draw : {0, 1})
-          add_line(terms.sums_[2 * part + draw], weight_of(of_lines, lines[line], draw), weights[draw].data(),
-                   numbers, count);
-      }
+    for (Index k = 0; k < std::ssize(lines); ++k) {
+      add_run(terms, of_lines, lines[k], {weights[0].data(), weights[1].data()},
+              &block[(k * length + first) * parts], count);
     }
   }
   return terms;
+}
+
+Terms Identity::of_line(const Weights& of_lines, Index line, const Weights& of_places,
+                        std::span<const double> numbers) const {
+  const Index parts = numbers_per_entry(dtype_), length = std::ssize(of_places[0]);
+  require(std::ssize(numbers) == length * parts, "the line is whole");
+  Terms terms;
+  for (Index first = 0; first < length; first += kPlacesAtOnce) {
+    add_run(terms, of_lines, line, {&of_places[0][first], &of_places[1][first]}, &numbers[first * parts],
+            std::min(kPlacesAtOnce, length - first));
+  }
+  return terms;
+}
+
+// Of up to kPlacesAtOnce entries of one line.
+void Identity::add_run(Terms& terms, const Weights& of_lines, Index line,
+                       std::array<const std::uint64_t*, 2> weights, const double* numbers,
+                       Index count) const {
+  const auto add = [&](Index part, const double* run) {
+    for (const int draw : {0, 1})
+      add_line(terms.sums_[2 * part + draw], weight_of(of_lines[draw], line), weights[draw], run, count);
+  };
+  if (dtype_ != pb::COMPLEX128) return add(0, numbers);
+  std::array<double, kPlacesAtOnce> real, imaginary;
+  separate_parts(numbers, count, real.data(), imaginary.data());
+  add(0, real.data()), add(1, imaginary.data());
 }
 
 Digest Identity::digest(const Terms& all) const { return sha256(seed_ + all.encode()); }

@@ -18,9 +18,16 @@ constexpr float kPower = 0.15f, kMostDeviation = 6;
 // An exact zero tells of another region, or of a common plane, and so is not just a small entry.
 constexpr float kZero = -0.1f;
 
+// Not std::hypot, which would tie the library to a recent glibc.
+double modulus_of(const double* entry) {
+  const double x = std::abs(entry[0]), y = std::abs(entry[1]), larger = std::max(x, y);
+  const double ratio = larger > 0 ? std::min(x, y) / larger : 0;
+  return larger * std::sqrt(1 + ratio * ratio);
+}
+
 // Zero for zero, and for what is not a number.
 float level_of(const double* entry, Dtype dtype) {
-  const double size = dtype == pb::COMPLEX128 ? std::hypot(entry[0], entry[1]) : std::abs(entry[0]);
+  const double size = dtype == pb::COMPLEX128 ? modulus_of(entry) : std::abs(entry[0]);
   const float level =
       std::isfinite(size) ? float(std::int32_t(std::bit_cast<std::int64_t>(size) >> 32)) * 0x1p-20f : 0;
   return dtype == pb::COMPLEX128 ? level : level * float(std::copysign(1., entry[0]));

@@ -1,32 +1,34 @@
 #pragma once
 
-#include "codec/strips/strip.hpp"
+#include "codec/encoder.hpp"
+#include "codec/order/ordering.hpp"
 
-// Which effort ends an upload soonest.
+// Whether a matrix is worth coding, and with which effort (journal/3711).
 namespace farsolve::codec {
 
-// Both figures are for one raw byte.
+// Whether most columns have another that is nearly a multiple of them in a few rows, as neighbours in a body
+// do. Without that, no order makes thin tiles. It reads 48 rows, and costs a hundredth of finding an order.
+bool has_like_columns(const Entries& entries, const Threads& threads);
+
+// What the plain effort does to a few tiles, for each of their raw bytes.
 struct Trial {
-  Effort effort;
-  double coded_bytes;
-  double cpu_s;
+  double plain_bytes, bytes_without;  // with that effort, and with none
+  double extra_cpu_s;
+
+  bool is_worth_coding() const;
+  // The effort that costs the least while the line is idle, counting what each byte costs to send and to
+  // keep.
+  Effort cheapest() const;
 };
 
-// Codes up to 12 of the strip's tiles with each effort, the least first. Strips differ, and so do lines from
-// one minute to the next: try again now and then.
-std::vector<Trial> try_efforts(const Strip& strip, const Threads& threads);
+// It reads and codes up to 12 tiles, of four clusters of rows.
+Trial try_coding(const Entries& entries, const Order& rows, const Order& cols, const Threads& threads);
 
-struct Sender {
-  double cores;
-  double line_bytes_per_s;      // or what the cluster takes in, if that is less
-  double cpu_s_per_raw_byte;    // beside coding: reading or computing A, dealing it to tiles, its identity
-  double cpu_s_per_coded_byte;  // digests and TLS
+// What waits for the line is the measure of the line: if that grows, the cores have time to spare.
+struct Backlog {
+  double share;  // of the memory that it may take
+  Seconds time;  // that it will take to send
 };
-
-// Coding and sending overlap, so the slower of the two counts.
-double seconds_per_raw_byte(const Trial& trial, const Sender& sender);
-
-// Of efforts that end within 3% of each other, the least.
-Effort soonest(std::span<const Trial> trials, const Sender& sender);
+Effort effort_for(const Backlog& backlog, Effort cheapest);
 
 }  // namespace farsolve::codec

@@ -1,61 +1,43 @@
 #include "codec/strips/strip.hpp"
 
-#include <algorithm>
+#include <cstring>
 
 namespace farsolve::codec {
+namespace {
 
-void Strip::reshape(StripShape shape) {
-  require(shape.rows >= 1 && shape.rows <= kLargestCluster, "a strip is one cluster of rows");
-  shape_ = shape;
-  const Bytes size = shape.rows * shape.cols->size() * entry_bytes(shape.dtype);
-  if (size <= numbers_.size()) return;
-  numbers_ = {};
-  numbers_ = Buffer::allocate(size);
+template <Index kParts>
+void gather(const double* row, const std::int32_t* places, Index count, double* out) {
+  for (Index k = 0; k < count; ++k)
+    std::memcpy(out + k * kParts, row + places[k] * kParts, kParts * sizeof(double));
 }
 
-Tile Strip::room_of(Index k) const {
-  const Shape shape = shape_.of_tile(k);
-  return {numbers_.as<double>().data() + shape.rows * shape_.cols->start(k) * shape.parts, shape,
-          shape.row_numbers()};
+}  // namespace
+
+Strip::Strip(Index most_rows, const Order& cols, Dtype dtype)
+    : cols_(cols),
+      most_rows_(most_rows),
+      parts_(numbers_per_entry(dtype)),
+      members_(cols.members().begin(), cols.members().end()),
+      numbers_(Buffer::allocate(most_rows * cols.size() * entry_bytes(dtype))),
+      rows_(most_rows) {}
+
+void Strip::set_rows(Index rows) {
+  require(rows >= 1 && rows <= most_rows_, "the strip has room for so many rows");
+  rows_ = rows;
 }
 
-// Calls move(the number in its tile, its place in the user's row).
-void Strip::for_each_number(Index i, Index row_numbers, const auto& move) const {
-  const Index parts = numbers_per_entry(shape_.dtype);
-  require(i >= 0 && i < shape_.rows && row_numbers == shape_.cols->size() * parts,
-          "it is a row of the strip");
-  for (Index k = 0; k < shape_.tiles(); ++k) {
-    double* number = room_of(k)[i];
-    if (parts == 1) {
-      for (const Index j : shape_.cols->cluster(k)) move(*number++, j);
-    } else {
-      for (const Index j : shape_.cols->cluster(k)) move(*number++, 2 * j), move(*number++, 2 * j + 1);
-    }
-  }
+Tile Strip::room_of(Index cluster) const {
+  const Shape shape{rows_, std::ssize(cols_.cluster(cluster)), parts_};
+  return {numbers_.as<double>().data() + rows_ * cols_.start(cluster) * parts_, shape, shape.row_numbers()};
 }
 
 void Strip::put_row(Index i, std::span<const double> row) {
-  for_each_number(i, std::ssize(row), [row](double& number, Index place) { number = row[place]; });
-}
-
-void Strip::get_row(Index i, std::span<double> row) const {
-  for_each_number(i, std::ssize(row), [row](double number, Index place) { row[place] = number; });
-}
-
-Buffer Strip::encode(Effort effort, const Threads& threads) const {
-  std::vector<std::string> tiles(shape_.tiles());
-  threads(shape_.tiles(), [&](Index k) {
-    encoders_.use_one([&](Encoder& encoder) { tiles[k] = encoder.encode(tile(k), effort); });
-  });
-  return join_tiles(tiles);
-}
-
-Status Strip::decode(std::string_view bytes, const Threads& threads) {
-  const Result<CodedStrip> coded = CodedStrip::parse(bytes, shape_);
-  if (!coded) return coded.error();
-  return coded->decode(threads, [&](Index k, ConstTile tile) {
-    std::copy_n(tile.data, tile.shape.numbers(), room_of(k).data);
-  });
+  require(i >= 0 && i < rows_ && std::ssize(row) == cols_.size() * parts_, "it is a row of the strip");
+  for (Index cluster = 0; cluster < cols_.clusters(); ++cluster) {
+    const Tile tile = room_of(cluster);
+    (parts_ == 1 ? gather<1> : gather<2>)(row.data(), &members_[cols_.start(cluster)], tile.shape.cols,
+                                          tile[i]);
+  }
 }
 
 }  // namespace farsolve::codec

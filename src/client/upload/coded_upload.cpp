@@ -1,0 +1,208 @@
+#include "client/upload/coded_upload.hpp"
+
+#include <numeric>
+
+#include "client/rows/parallel.hpp"
+#include "client/upload/send_queue.hpp"
+#include "codec/strips/choice.hpp"
+#include "core/api/job_id.hpp"
+#include "core/headroom.hpp"
+#include "core/memory_limit.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::client {
+namespace {
+
+using codec::Effort;
+
+// Until the solver reads slabs.
+constexpr bool kIsCodedByDefault = false;
+// A smaller matrix compresses less, costs more to code, and has too few strips to spread (journal/3711).
+constexpr Bytes kLeastCoded = kGiB;
+// Until the line has shown its speed, it is taken to have carried this much.
+constexpr Bytes kCarriedAtFirst = 64 * kMiB;
+constexpr int kMostTriesOfCuts = 4;
+// After so many refusals, no more is coded.
+constexpr Index kMostRefused = 8;
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+void on_all_cores(Index count, const std::function<void(Index)>& body) {
+  in_parallel(count, reader_count(), body);
+}
+
+Bytes raw_size_of(const Lines& lines) {
+  return lines.rows() * lines.source().numbers_per_row() * kNumberBytes;
+}
+
+}  // namespace
+
+// The slabs on their way. Each strip's go to one worker, so several strips must travel at once.
+class CodedUpload::Outbox {
+ public:
+  Outbox(CodedUpload& upload, Bytes memory)
+      : upload_(upload), cut_(upload.maker_->cut()), memory_(memory), states_(cut_.slabs()), queue_(memory) {}
+
+  // Returns false if there is nothing left to do.
+  bool begin_pass(std::vector<bool>& to_code) {
+    bool is_any_due = false;
+    to_code.assign(cut_.slabs(), false);
+    for (Index slab = 0; slab < cut_.slabs(); ++slab) {
+      if (states_[slab] == State::done) continue;
+      to_code[slab] = upload_.is_to_code(slab);
+      to_code[slab] || !upload_.maker_->sum_of(slab) ? void(is_any_due = true) : note_done(slab, 0);
+    }
+    return is_any_due;
+  }
+
+  Effort effort_for(Index slab) {
+    if (states_[slab] == State::refused || refused_ >= kMostRefused ||
+        upload_.submission_.coding == Coding::raw)
+      return Effort::none;
+    states_[slab] = State::coded;
+    const double held = double(queue_.held());
+    return codec::effort_for(
+        {held / double(memory_), (now() - began_) * held / double(carried_ + kCarriedAtFirst)},
+        upload_.cheapest_);
+  }
+
+  void add(Index slab, Buffer bytes) {
+    Uploader& uploader = upload_.uploader_;
+    const Part part = upload_.part_of(slab);
+    if (!uploader.needed(part)) return note_done(slab, 0);
+    uploader.refuse_other_numbers(part);
+    if (bytes.empty()) return;  // the next pass codes it
+    const std::lock_guard lock(adding_);
+    queue_.await_room(bytes.size());
+    queue_.add_in_lane(uploader.home_number(cut_.strip_of(slab)), bytes.size(),
+                       [this, part, bytes] { send(part, bytes); });
+  }
+
+  void drain() { queue_.drain(); }
+
+ private:
+  enum class State : char { due, coded, refused, done };
+
+  // A worker checks what it decodes. So an encoder's mistake costs only a second try, without coding.
+  void send(const Part& part, const Buffer& bytes) {
+    const Status sent = capture([&] { upload_.uploader_.send(part, {bytes}); });
+    if (sent) return note_done(part.index, bytes.size());
+    const bool is_refusal = sent.error().code == Code::corrupt || sent.error().code == Code::invalid;
+    if (!is_refusal || states_[part.index] != State::coded) sent.value();
+    states_[part.index] = State::refused, ++refused_;
+    probe("client.slab_refused");
+  }
+
+  void note_done(Index slab, Bytes sent) {
+    if (sent > 0) carried_ += upload_.sizes_[slab] = sent;
+    const std::lock_guard lock(counting_);
+    states_[slab] = State::done;
+    upload_.uploader_.note_progress(done_ += cut_.raw_size(slab), raw_size_of(upload_.lines_), --left_);
+  }
+
+  CodedUpload& upload_;
+  const codec::Cut& cut_;
+  const Bytes memory_;
+  const Instant began_ = now();
+  std::vector<std::atomic<State>> states_;
+  std::atomic<Index> refused_ = 0;
+  std::atomic<Bytes> carried_ = 0;
+  std::mutex adding_, counting_;
+  Bytes done_ = 0;  // raw
+  Index left_ = cut_.slabs();
+  SendQueue queue_;  // last, since its threads use all the rest
+};
+
+CodedUpload::CodedUpload(Uploader& uploader, const Submission& submission)
+    : uploader_(uploader), submission_(submission), lines_(*submission.matrix) {}
+
+bool CodedUpload::settle_form() {
+  const bool has_cut = !uploader_.cut_sha256().empty();
+  // Whatever form the job has, the fingerprint tells whether these are its numbers.
+  if (uploader_.closed()) return (has_cut || uploader_.takes_slabs()) && maker_ && maker_->knows_all_sums();
+  if (has_cut && uploader_.job().at("state") != "uploading") {
+    if (lines_.source().access() != RowSource::Access::any_order) {
+      throw Failure(error(Code::conflict,
+                          "job {} has lost parts of its coded matrix, which cannot be made from rows that "
+                          "come in order; give A as an array or a file, or choose another id",
+                          submission_.id));
+    }
+  } else if (submission_.coding == Coding::raw || !lines_.source().has_cheap_rows()) {
+    return false;
+  } else if (!has_cut) {
+    if (!uploader_.takes_slabs()) return false;
+    if (!maker_ && !std::exchange(has_chosen_, true) && is_worth_trying()) choose_cut();
+    if (!maker_) return false;
+  }
+  // Another sender's cut may get there first.
+  for (int tries = 0; tries < kMostTriesOfCuts; ++tries) {
+    if (!uploader_.cut_sha256().empty() && uploader_.cut_sha256() != cut_sha256_) {
+      const Result<std::string> bytes = uploader_.fetch_cut();
+      if (!bytes && bytes.error().code == Code::not_found && !maker_) return false;
+      if (bytes || bytes.error().code != Code::not_found) take_cut(bytes.value());
+    }
+    if (!uploader_.put_cut(cut_bytes_, cut_sha256_, maker_->cut())) return false;
+    if (uploader_.cut_sha256() == cut_sha256_) return true;
+  }
+  throw Failure(error(Code::unavailable, "the order of the rows of job {} cannot be read", submission_.id));
+}
+
+bool CodedUpload::is_worth_trying() const {
+  if (submission_.coding == Coding::coded) return true;
+  const Bytes size = raw_size_of(lines_), memory = upload_memory(size, submission_.least_memory);
+  return kIsCodedByDefault && size >= kLeastCoded &&
+         memory + SlabMaker::most_memory(lines_, memory) <= std::min(memory_limit(), headroom()) / 2 &&
+         codec::has_like_columns(lines_, on_all_cores);
+}
+
+void CodedUpload::choose_cut() {
+  codec::Ordering ordering = codec::find_ordering(lines_, on_all_cores);
+  if (submission_.coding == Coding::automatic) {
+    const codec::Trial trial = codec::try_coding(lines_, ordering.rows, ordering.cols, on_all_cores);
+    if (!trial.is_worth_coding()) return;
+    cheapest_ = trial.cheapest();
+  }
+  if (lines_.are_columns()) std::swap(ordering.rows, ordering.cols);
+  take_cut(codec::Cut(own_id(submission_.id), lines_.dtype(), std::move(ordering)).encode());
+}
+
+void CodedUpload::take_cut(const std::string& bytes) {
+  maker_.emplace(lines_, codec::Cut::decode(bytes, lines_.rows(), lines_.dtype()).value(), submission_.id);
+  cut_bytes_ = bytes, cut_sha256_ = to_hex(sha256(bytes));
+  sizes_.assign(maker_->cut().slabs(), 0);
+}
+
+Part CodedUpload::part_of(Index slab) const {
+  const std::optional<codec::Sum>& sum = maker_->sum_of(slab);
+  return {
+      .kind = "matrix", .index = slab, .dtype = lines_.dtype(), .sha256 = sum ? to_hex(sum->encode()) : ""};
+}
+
+// One that is stored is only summed at first, since it most likely has these numbers.
+bool CodedUpload::is_to_code(Index slab) const {
+  return uploader_.needed(part_of(slab)) && (maker_->sum_of(slab) || !uploader_.holds_any(slab));
+}
+
+Json CodedUpload::send(Bytes memory) {
+  Outbox outbox(*this, memory);
+  SlabMaker::Pass pass{{},
+                       [&](Index slab) { return outbox.effort_for(slab); },
+                       [&](Index slab, Buffer bytes) { outbox.add(slab, std::move(bytes)); },
+                       memory};
+  while (outbox.begin_pass(pass.to_code)) maker_->run(pass), outbox.drain();
+  lines_.source().check_unchanged();
+  return describe();
+}
+
+Json CodedUpload::describe() const {
+  Json parts = Json::array();
+  for (Index slab = 0; slab < maker_->cut().slabs(); ++slab) parts.push_back(part_of(slab).sha256);
+  parts.push_back(cut_sha256_);
+  return {{"matrix_parts", std::move(parts)},
+          {"cut_sha256", cut_sha256_},
+          {"matrix_sum", to_hex(maker_->sum_of_lines().encode())},
+          {"fingerprint", maker_->fingerprint()},
+          {"sent_bytes", std::reduce(sizes_.begin(), sizes_.end())}};
+}
+
+}  // namespace farsolve::client

@@ -1,0 +1,276 @@
+#include "client/upload/slab_maker.hpp"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <map>
+
+#include "client/rows/array_view.hpp"
+#include "client/rows/files.hpp"
+#include "client/rows/parallel.hpp"
+#include "codec/strips/spares.hpp"
+#include "codec/strips/strip.hpp"
+#include "core/api/parts.hpp"
+
+namespace farsolve::client {
+namespace {
+
+constexpr Bytes kReadInOneTask = 2 * kMiB;
+constexpr Index kMostThreads = 64;
+constexpr Bytes kMemoryOfAThread = 32 * kMiB;  // an encoder, a tile and a line
+
+Index thread_count() { return std::min(core_count(), kMostThreads); }
+
+Index largest_cluster(const codec::Order& order) {
+  Index largest = 0;
+  for (Index k = 0; k < order.clusters(); ++k) largest = std::max(largest, std::ssize(order.cluster(k)));
+  return largest;
+}
+
+}  // namespace
+
+// One pass, as a list of tasks that start in order: a cluster's lines, its tiles, and then the next
+// cluster's. A task waits only for earlier ones. With room for two clusters it hardly ever has to.
+class SlabMaker::Pipeline {
+ public:
+  Pipeline(SlabMaker& maker, const Pass& pass)
+      : maker_(maker),
+        pass_(pass),
+        cut_(maker.cut_),
+        source_(maker.lines_.source()),
+        by_columns_(maker.lines_.are_columns()),
+        along_(by_columns_ ? cut_.cols() : cut_.rows()),
+        across_(by_columns_ ? cut_.rows() : cut_.cols()),
+        line_size_(source_.numbers_per_row() * kNumberBytes),
+        lines_in_task_(std::clamp<Index>(kReadInOneTask / line_size_, 1, 16)) {
+    for (Index band = 0; band < cut_.bands(); ++band) band_of_.resize(cut_.first_cluster(band + 1), band);
+    for (Index slab = 0; slab < cut_.slabs(); ++slab)
+      is_due_.push_back(pass.to_code[slab] || !maker.sums_[slab]);
+    for (Index cluster = 0; cluster < along_.clusters(); ++cluster) plan(cluster);
+  }
+
+  void run() {
+    if (steps_.empty()) return;
+    const Index most_lines = largest_cluster(along_);
+    const bool has_room_for_two = steps_.size() > 1 && 2 * most_lines * line_size_ <= pass_.memory;
+    for (int k = 0; k <= has_room_for_two; ++k) strips_.emplace_back(most_lines, across_, cut_.dtype());
+    watch_ = source_.watch({0, cut_.n()}, [this](Index line, Index place, const ArrayView& block) {
+      refuse_unless_finite(line, place, block);
+    });
+    in_parallel(steps_.back().end_task, thread_count(), [this](Index task) {
+      try {
+        benches_.use_one([&](Bench& bench) { do_task(task, bench); });
+      } catch (...) {
+        announce([&] { failure_ = failure_ ? failure_ : std::current_exception(); });
+        throw;
+      }
+    });
+  }
+
+ private:
+  // Of one cluster of lines.
+  struct Step {
+    Index cluster;
+    std::vector<Index> tiles;  // the clusters across it whose slabs are due
+    Index reads, end_task;
+    Index reads_left = reads, tiles_left = std::ssize(tiles);
+    bool has_room = false, is_read = false;
+    Share share = {};
+  };
+  struct Draft {
+    std::vector<std::string> tiles;
+    Index tiles_done = 0;
+    codec::Sum sum;
+  };
+  struct Bench {
+    codec::Encoder encoder;
+    codec::Scratch<double> line, tile;
+  };
+
+  Index slab_with(Index cluster, Index other) const {
+    return by_columns_ ? cut_.slab_at(other, band_of_[cluster]) : cut_.slab_at(cluster, band_of_[other]);
+  }
+
+  void plan(Index cluster) {
+    std::vector<Index> tiles;
+    for (Index other = 0; other < across_.clusters(); ++other) {
+      if (is_due_[slab_with(cluster, other)]) tiles.push_back(other);
+    }
+    if (tiles.empty()) return;
+    const Index reads = ceil_div(std::ssize(along_.cluster(cluster)), lines_in_task_);
+    const Index end_task = (steps_.empty() ? 0 : steps_.back().end_task) + reads + std::ssize(tiles);
+    steps_.push_back({cluster, std::move(tiles), reads, end_task});
+  }
+
+  void do_task(Index task, Bench& bench) {
+    const Index number = std::ranges::upper_bound(steps_, task, {}, &Step::end_task) - steps_.begin();
+    const Index within = task - (number > 0 ? steps_[number - 1].end_task : 0), reads = steps_[number].reads;
+    within < reads ? read_lines(number, within, bench) : make_tile(number, within - reads, bench);
+  }
+
+  codec::Strip& strip_of(Index number) { return strips_[number % std::ssize(strips_)]; }
+
+  void read_lines(Index number, Index task, Bench& bench) {
+    Step& step = steps_[number];
+    const std::span<const Index> lines = along_.cluster(step.cluster);
+    const Index before = number - std::ssize(strips_);
+    await([&] {
+      if (before >= 0 && steps_[before].tiles_left > 0) return false;
+      if (!std::exchange(step.has_room, true)) strip_of(number).set_rows(std::ssize(lines));
+      return true;
+    });
+    const std::span<double> numbers(bench.line.reserve(source_.numbers_per_row()), source_.numbers_per_row());
+    Share share;
+    for (Index i = task * lines_in_task_; i < std::min(std::ssize(lines), (task + 1) * lines_in_task_); ++i) {
+      source_.read(lines[i], numbers);
+      examine(lines[i], numbers, share);
+      strip_of(number).put_row(i, numbers);
+    }
+    if ((std::lock_guard(mutex_), step.share.add(share), --step.reads_left) > 0) return;
+    maker_.of_clusters_[step.cluster] = step.share;
+    if (watch_ && &step == &steps_.back()) {
+      await([&] { return number == 0 || steps_[number - 1].is_read; });
+      watch_->confirm();
+    }
+    announce([&] { step.is_read = true; });
+  }
+
+  void examine(Index line, std::span<double> numbers, Share& share) const {
+    refuse_unless_finite(line, 0, {numbers.data(), cut_.dtype(), 1, cut_.n(), cut_.n(), 1});
+    if (by_columns_) {
+      share.terms += maker_.identity_.of_column(line, numbers);
+      maker_.fingerprint_.add_column(share.of_fingerprint, line, numbers);
+    } else {
+      share.terms += maker_.identity_.of_row(line, numbers);
+      maker_.fingerprint_.add_terms(share.of_fingerprint, line * cut_.n(), numbers);
+    }
+  }
+
+  void refuse_unless_finite(Index first_line, Index first_place, const ArrayView& lines) const {
+    const auto bad = lines.first_not_finite();
+    if (!bad) return;
+    const Index line = first_line + bad->row, place = first_place + bad->col;
+    throw Failure(not_finite("A", bad->number, by_columns_ ? place : line, by_columns_ ? line : place));
+  }
+
+  void make_tile(Index number, Index task, Bench& bench) {
+    Step& step = steps_[number];
+    await([&] { return step.is_read; });
+    expect_next_lines(number, task);
+    const Index other = step.tiles[task], slab = slab_with(step.cluster, other);
+    const Index strip = by_columns_ ? other : step.cluster, cluster = by_columns_ ? step.cluster : other;
+    const codec::ConstTile held = strip_of(number).tile(other), tile = by_columns_ ? turn(held, bench) : held;
+    const codec::Sum sum =
+        codec::sum_of(maker_.identity_, cut_.rows().cluster(strip), cut_.cols().cluster(cluster), tile);
+    std::string bytes(pass_.to_code[slab] ? bench.encoder.encode(tile, pass_.effort(slab)) : "");
+
+    const Index band = cut_.band_of(slab), first = cut_.first_cluster(band);
+    std::optional<Draft> whole;
+    {
+      const std::lock_guard lock(mutex_);
+      Draft& draft = drafts_[slab];
+      draft.tiles.resize(cut_.first_cluster(band + 1) - first);
+      draft.tiles[cluster - first] = std::move(bytes), draft.sum += sum;
+      if (++draft.tiles_done == std::ssize(draft.tiles)) whole = std::move(drafts_.extract(slab).mapped());
+      if (--step.tiles_left == 0) changed_.notify_all();
+    }
+    if (whole) give_out(slab, *whole);
+  }
+
+  // So the disk works while the cores code.
+  void expect_next_lines(Index number, Index task) const {
+    if (number + 1 == std::ssize(steps_)) return;
+    const std::span<const Index> lines = along_.cluster(steps_[number + 1].cluster);
+    for (Index i = task; i < std::ssize(lines); i += std::ssize(steps_[number].tiles))
+      source_.expect(lines[i]);
+  }
+
+  codec::ConstTile turn(codec::ConstTile tile, Bench& bench) const {
+    const auto [rows, cols, parts] = tile.shape;
+    double* const turned = bench.tile.reserve(tile.shape.numbers());
+    ArrayView{const_cast<double*>(tile.data), cut_.dtype(), rows, cols, cols, 1}.transposed().pack(turned);
+    return {turned, {cols, rows, parts}, rows * parts};
+  }
+
+  void give_out(Index slab, Draft& draft) {
+    std::optional<codec::Sum>& known = maker_.sums_[slab];
+    if (known && *known != draft.sum) refuse_as_changed("A");
+    known = draft.sum;
+    Buffer bytes = pass_.to_code[slab] ? codec::join_slab(draft.tiles) : Buffer();
+    draft = {};
+    pass_.on_slab(slab, std::move(bytes));
+  }
+
+  // Throws once any task has failed.
+  void await(const std::function<bool()>& condition) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return failure_ || condition(); });
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+  void announce(const std::function<void()>& change) {
+    const std::lock_guard lock(mutex_);
+    change();
+    changed_.notify_all();
+  }
+
+  SlabMaker& maker_;
+  const Pass& pass_;
+  const codec::Cut& cut_;
+  const RowSource& source_;
+  const bool by_columns_;
+  const codec::Order &along_, &across_;  // of the lines, and within each
+  const Bytes line_size_;
+  const Index lines_in_task_;
+  std::vector<Index> band_of_;  // each cluster of columns
+  std::vector<bool> is_due_;    // each slab
+  std::deque<codec::Strip> strips_;
+  codec::Spares<Bench> benches_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<Step> steps_;
+  std::map<Index, Draft> drafts_;
+  std::exception_ptr failure_;  // the first
+  std::unique_ptr<Watch> watch_;
+};
+
+SlabMaker::SlabMaker(const Lines& lines, codec::Cut cut, const std::string& job_id)
+    : lines_(lines),
+      cut_(std::move(cut)),
+      job_id_(job_id),
+      identity_(codec::identity_of(cut_)),
+      fingerprint_(job_id, {cut_.n(), cut_.dtype()}),
+      of_clusters_((lines.are_columns() ? cut_.cols() : cut_.rows()).clusters()),
+      sums_(cut_.slabs()) {}
+
+void SlabMaker::run(const Pass& pass) {
+  require(std::ssize(pass.to_code) == cut_.slabs(), "the pass tells of every slab");
+  Pipeline(*this, pass).run();
+  lines_.source().check_unchanged();
+}
+
+// By columns, a band's tiles wait for its last cluster. They are raw at worst.
+Bytes SlabMaker::most_memory(const Lines& lines, Bytes memory) {
+  const Bytes cluster = codec::kLargestCluster * lines.source().numbers_per_row() * kNumberBytes;
+  const Bytes band = lines.are_columns() ? ceil_div(lines.rows(), codec::kClusterSize) * kMaxPartBytes : 0;
+  return std::max(cluster, memory) + band + thread_count() * kMemoryOfAThread;
+}
+
+bool SlabMaker::knows_all_sums() const {
+  return std::ranges::all_of(sums_, [](const auto& sum) { return sum.has_value(); });
+}
+
+codec::Sum SlabMaker::sum_of_lines() const {
+  codec::Terms all;
+  for (const Share& share : of_clusters_) all += share.terms;
+  return codec::Sum(all);
+}
+
+std::string SlabMaker::fingerprint() const {
+  Fingerprint all(job_id_, {cut_.n(), cut_.dtype()});
+  for (const Share& share : of_clusters_) all.add(share.of_fingerprint);
+  return all.hex();
+}
+
+}  // namespace farsolve::client
