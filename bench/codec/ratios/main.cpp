@@ -2,6 +2,7 @@
 // one whole strip, whose every bit is checked.
 #include <CLI/CLI.hpp>
 
+#include "codec/encoder.hpp"
 #include "codec/order/ordering.hpp"
 #include "codec/slabs/slab.hpp"
 #include "codec/strips/cpu_time.hpp"
