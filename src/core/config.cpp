@@ -45,6 +45,7 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("defer_parity_from_n", settings.defer_parity_from_n, 0);
   visit("defer_parity_s", settings.defer_parity_s, 0);
   visit("twins", settings.twins, 0);
+  visit("team_workers", settings.team_workers, 0);
   visit("ring_size", settings.ring_size, 0);
   visit("skeleton_levels", settings.skeleton_levels, 0);
   visit("skeleton_from_n", settings.skeleton_from_n, 0);

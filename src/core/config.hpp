@@ -62,6 +62,7 @@ struct Settings {
   Index skeleton_levels = 2;         // of skeleton rounds before the tournament LU; 0 has none
   Index skeleton_from_n = 0;         // below this order there are none; 0 leaves it to the cost model
   Index twins = 1;                   // 0 holds each low-rank column and slab once
+  Index team_workers = 0;            // that hold a matrix, in pairs; 0 leaves it to the cost model
   Index ring_size = 0;               // the workers that hold one copy of the low-rank columns; 0 is up to 32
   Index least_slabs = 1;             // of finished low-rank factors; there are more if memory needs them
   Bytes chunk_bytes = 512 * kKiB;    // in which a vector is passed from worker to worker

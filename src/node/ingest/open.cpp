@@ -256,10 +256,10 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     plan.endpoints = takers(members_);
     plan.homes = deal_homes(members_.workers(), parts);
     if (has_one_copy(plan.job, plan.upload) && plan.upload.homes().empty()) {
-      const std::vector<Index> few = few_takers(plan.endpoints, parts, id);
-      if (few.size() < plan.endpoints.size())
-        plan.whole_part_homes = deal_homes_among(few, plan.endpoints, parts);
-      plan.room_of_sites = room_of_sites(few, plan.endpoints, parts);
+      const TeamMatrix matrix = in_raw_parts(bucket_name("matrix", id, plan.upload.number()), parts);
+      const std::vector<Index> homes = deal_to_team(members_.workers(), matrix, settings_);
+      if (std::set(homes.begin(), homes.end()).size() < plan.endpoints.size()) plan.whole_part_homes = homes;
+      plan.room_of_sites = room_of_sites(homes, plan.endpoints, parts);
     }
     return plan;
   });

@@ -1,12 +1,14 @@
 #include "node/pieces/homes.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <numeric>
+#include <set>
 #include <utility>
 
-#include "core/digest.hpp"
 #include "core/error.hpp"
+#include "store/coding/pairs.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -18,11 +20,18 @@ constexpr Index kMostWeight = 8;
 // A home copy lies beside second copies, parity and other matrices on the disk, and beside factors in memory.
 constexpr Index kDiskPerShare = 4, kMemoryPerShare = 2;
 
-// A worker reads so much in a third of a second. See journal/1706.
-constexpr Bytes kWorthAWorker = 512 * kMiB;
-constexpr Index kFewestTakers = 64;
-// The ledger counts on even disks, so an uneven share must be a small part of one.
-constexpr Index kDiskPerUnevenShare = 32;
+// The model of a team's time, from the last byte to the answer: journal/3790. It has the work that the homes
+// share, and a cost for each of them: both twins of a pair may pause in one of about ten phases.
+constexpr Seconds kCpuPerRawByte{6e-9};      // ordering, compressing and refining
+constexpr Seconds kCpuPerDecodedByte{2e-9};  // four times, at 2 GB/s
+constexpr Seconds kCostOfWorker{0.025};
+constexpr Bytes kUsualCodingGain = 4;
+// A job may take so much longer for leaving workers to other jobs.
+constexpr double kForFewerWorkers = 1.1;
+// So many take in what 10 Gbit/s bring.
+constexpr Index kSmallestTeam = 16;
+// The ledger counts on even disks, so the copies of an uneven share must be a small part of one.
+constexpr Index kDiskPerUnevenShare = 8;
 
 // How many parts each worker gets in a round.
 std::vector<Index> weights_of(const std::vector<Member>& workers, Bytes matrix_size) {
@@ -85,46 +94,75 @@ std::vector<Index> deal_homes(std::vector<Member> workers, const MatrixParts& pa
   return homes;
 }
 
-std::vector<Index> few_takers(const std::vector<Member>& takers, const MatrixParts& parts,
-                              const std::string& job_id) {
-  Bytes share = kWorthAWorker;
-  std::map<std::string_view, Index> on_host;
-  std::map<std::string_view, std::vector<std::tuple<Index, std::uint64_t, Index>>> sites;
-  for (Index i = 0; i < std::ssize(takers); ++i) {
-    share = std::min({share, takers[i].memory / kMemoryPerShare, takers[i].disk_free / kDiskPerUnevenShare});
-    sites[takers[i].site].emplace_back(0, checksum(sha256(job_id + " " + takers[i].name)), i);
-  }
-  const Index wanted =
-      std::max(kFewestTakers, ceil_div(parts.n * parts.row_size(), std::max<Bytes>(1, share)));
-  std::vector<Index> few;
-  for (auto& [site, draws] : sites) {
-    std::ranges::sort(draws);
-    for (auto& [before_it, lot, taker] : draws) {
-      const std::string_view address = takers[taker].address;
-      before_it = on_host[address.substr(0, address.rfind(':'))]++;
-    }
-    std::ranges::sort(draws);
-    draws.resize(ceil_div(std::min(wanted, std::ssize(takers)) * std::ssize(draws), std::ssize(takers)));
-    for (const auto& [before_it, lot, taker] : draws) few.push_back(taker);
-  }
-  std::ranges::sort(few);
-  return few;
+TeamMatrix in_raw_parts(std::string bucket, const MatrixParts& parts) {
+  const Bytes size = parts.n * parts.row_size();
+  return {std::move(bucket), parts.count(), size, kCpuPerRawByte * double(size)};
 }
 
-std::vector<Index> deal_homes_among(const std::vector<Index>& few, const std::vector<Member>& takers,
-                                    const MatrixParts& parts) {
-  std::vector<Member> workers;
-  for (const Index taker : few) workers.push_back(takers[taker]);
-  std::vector<Index> homes = round_the_sites(workers, weights_of(workers, parts.n * parts.row_size()));
-  for (Index& home : homes) home = few[home];
+TeamMatrix in_strips(std::string bucket, Index strips, Bytes raw_size) {
+  return {std::move(bucket), strips, raw_size / kUsualCodingGain, kCpuPerDecodedByte * double(raw_size)};
+}
+
+Index team_size(const std::vector<Member>& takers, const TeamMatrix& matrix, const Settings& settings) {
+  const Index all = std::ssize(takers);
+  Bytes memory = takers.front().memory, disk = takers.front().disk_free;
+  double threads = 0;
+  for (const Member& taker : takers) {
+    memory = std::min(memory, taker.memory), disk = std::min(disk, taker.disk_free);
+    threads += double(taker.threads) / double(all);
+  }
+  const auto holders_of = [&](Bytes each) { return ceil_div(2 * matrix.size, std::max<Bytes>(1, each)); };
+  // In steps, so that an upload keeps its team while the disks fill.
+  const Index for_disks = holders_of(Bytes(std::bit_floor(std::uint64_t(disk))) / kDiskPerUnevenShare);
+  if (settings.team_workers > 0) return std::min(all, std::max(settings.team_workers, for_disks));
+  const Index least = std::max({kSmallestTeam, for_disks, holders_of(memory / kMemoryPerShare)});
+  if (least >= all) return all;
+  const auto time_on = [&](Index workers) {
+    const double slowest_share = double(ceil_div(matrix.units, workers)) / double(matrix.units);
+    return slowest_share * matrix.work / threads + double(workers) * kCostOfWorker;
+  };
+  Seconds best = time_on(all);
+  for (Index workers = least; workers < all; ++workers) best = std::min(best, time_on(workers));
+  Index size = least;
+  while (time_on(size) > kForFewerWorkers * best) ++size;
+  return size;
+}
+
+std::vector<Index> deal_to_team(const std::vector<Member>& workers, const TeamMatrix& matrix,
+                                const Settings& settings) {
+  const std::vector<Member> listed = sparing_voters(workers);
+  std::vector<Member> takers;
+  std::vector<Index> among_takers;
+  for (const Member& worker : listed) {
+    among_takers.push_back(worker.live && !worker.draining ? std::ssize(takers) : -1);
+    if (among_takers.back() >= 0) takers.push_back(worker);
+  }
+  require(!takers.empty(), "some worker takes parts");
+  // Those that are down count too, or every fault would deal all parts anew.
+  std::vector<Member> candidates = takers;
+  for (const Member& worker : listed) {
+    if (!worker.live && !worker.draining) candidates.push_back(takers.front());
+  }
+  const store::Pairs pairs(matrix.bucket, workers);
+  const std::vector<Index> team = pairs.team(team_size(candidates, matrix, settings));
+  std::vector<Member> members;
+  for (const Index worker : team) members.push_back(workers[worker]);
+  std::vector<Index> homes = round_the_sites(members, weights_of(members, matrix.size));
+  for (Index& home : homes) {
+    const Index worker = team[home], twin = pairs.twin_of(worker);
+    home = among_takers[worker] >= 0              ? among_takers[worker]
+           : twin >= 0 && among_takers[twin] >= 0 ? among_takers[twin]
+                                                  : worker % std::ssize(takers);
+  }
   return homes;
 }
 
 // Half of what is free, since the parity and the other uploads' claims count on even disks.
-std::map<std::string, Index> room_of_sites(const std::vector<Index>& few, const std::vector<Member>& takers,
+std::map<std::string, Index> room_of_sites(const std::vector<Index>& homes, const std::vector<Member>& takers,
                                            const MatrixParts& parts) {
   std::map<std::string, Index> room;
-  for (const Index taker : few) room[takers[taker].site] += takers[taker].disk_free / 2 / parts.size(0);
+  for (const Index taker : std::set(homes.begin(), homes.end()))
+    room[takers[taker].site] += takers[taker].disk_free / 2 / parts.size(0);
   return room;
 }
 

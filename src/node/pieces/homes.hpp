@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/api/parts.hpp"
+#include "core/config.hpp"
 #include "core/directory.hpp"
 
 // Where the cluster wants the parts of an upload.
@@ -18,18 +19,26 @@ std::vector<Member> takers(const Directory& directory);
 // A worker with more threads has more parts, as far as its page cache and its disk hold them.
 std::vector<Index> deal_homes(std::vector<Member> workers, const MatrixParts& parts);
 
-// Of many takers, the few that a matrix gains from: every pass over it waits for the slowest of its homes,
-// and every strip calls them all. Each job draws its own, from all sites in proportion and on different
-// hosts. Returns their places among `takers`, in order.
-std::vector<Index> few_takers(const std::vector<Member>& takers, const MatrixParts& parts,
-                              const std::string& job_id);
+// What a matrix asks of the workers that hold it.
+struct TeamMatrix {
+  std::string bucket;
+  Index units;   // parts or strips, each of which has one home
+  Bytes size;    // of one copy, as far as can be told before it has arrived
+  Seconds work;  // of one core, for all the passes over it that a solve makes
+};
+TeamMatrix in_raw_parts(std::string bucket, const MatrixParts& parts);
+TeamMatrix in_strips(std::string bucket, Index strips, Bytes raw_size);
 
-// As deal_homes(), among those few.
-std::vector<Index> deal_homes_among(const std::vector<Index>& few, const std::vector<Member>& takers,
-                                    const MatrixParts& parts);
+// How many of `takers` the matrix gains from. More share the work, and meet more pauses.
+Index team_size(const std::vector<Member>& takers, const TeamMatrix& matrix, const Settings& settings);
+
+// As deal_homes(), for the matrix's units, and only to its *team*: so many workers, in pairs, drawn for its
+// bucket. See store::Pairs. The twin stands in for a worker that is down, and no other unit moves.
+std::vector<Index> deal_to_team(const std::vector<Member>& workers, const TeamMatrix& matrix,
+                                const Settings& settings);
 
 // For each site, the most parts that a sender may keep there because its links to the others are slow.
-std::map<std::string, Index> room_of_sites(const std::vector<Index>& few, const std::vector<Member>& takers,
+std::map<std::string, Index> room_of_sites(const std::vector<Index>& homes, const std::vector<Member>& takers,
                                            const MatrixParts& parts);
 
 }  // namespace farsolve::node

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/coding/pairs.hpp"
+
 namespace farsolve::store {
 namespace {
 
@@ -94,6 +96,17 @@ class Planner {
     return select(workers, [&](const Member& worker) { return !spared.contains(worker.name); });
   }
 
+  // Whoever stands in for a twin gets all of that holder's blocks too.
+  const Member* twin_of(const Member& holder, const Workers& candidates) const {
+    const std::vector<Member>& workers = cluster_map_.workers();
+    const Index twin = Pairs(request_.block.bucket, workers).twin_of(&holder - workers.data());
+    if (twin >= 0 && std::ranges::count(candidates, &workers[twin]) > 0 && request_.usable(workers[twin]))
+      return &workers[twin];
+    PlanRequest for_all = request_;
+    for_all.block.index = cluster_map_.usual_number(holder);
+    return choose(for_all, those_that_read(candidates), kRootOfTwo);
+  }
+
   bool add_copies() {
     bool has_home =
         std::ranges::any_of(holders_, [&](const Member* w) { return held_.copies.at(w->name).home; });
@@ -109,6 +122,8 @@ class Planner {
       const Member* worker =
           has_home ? nullptr : choose(request_, preferred.empty() ? at_home : preferred, kGoldenRatio);
       const std::uint64_t irrational = has_home ? kRootOfTwo : kGoldenRatio;
+      if (!worker && !holders_.empty() && has_pairs(request_.block.bucket))
+        worker = twin_of(*holders_.front(), candidates);
       if (!worker) worker = choose(request_, those_that_read(candidates), irrational);
       if (!worker) worker = choose(request_, candidates, irrational);
       if (!worker) return false;

@@ -91,6 +91,10 @@ bool Peers::has_fallen_silent(const Member& worker) {
   return is_silent(worker);
 }
 
+bool Peers::is_lost(const Member& worker) {
+  return is_silent(worker) && !within(contacts_[worker.name].silent_since, failure_timeout_);
+}
+
 bool Peers::is_slow(const Member& worker) const {
   if (has_slow_disk(worker.name)) return true;
   const auto contact = contacts_.find(worker.name);
@@ -137,6 +141,7 @@ void Peers::ping(const Member& worker) {
     const bool we_stalled = now() - start > timeout + kRoundTrip;
     if (!we_stalled && !(contact.heard_at && *contact.heard_at >= start)) {
       if (!contact.unanswered_at) probe("store.peer_fell_silent");
+      if (!within(contact.unanswered_at, kMemory)) contact.silent_since = start;
       contact.unanswered_at = now();
     }
     contact.pinging = false;

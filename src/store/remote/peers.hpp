@@ -33,6 +33,8 @@ class Peers {
   bool is_silent(const Member& worker);
   // The same, for a worker that owes us a reply: it is pinged unless it has just been heard from.
   bool has_fallen_silent(const Member& worker);
+  // Silent for longer than a pause lasts.
+  bool is_lost(const Member& worker);
   bool has_slow_disk(const std::string& worker) const {
     return directory_.troubles().slow_disks.contains(worker);
   }
@@ -102,6 +104,7 @@ class Peers {
   struct Contact {
     std::optional<Instant> heard_at;
     std::optional<Instant> unanswered_at;  // cleared when it is heard
+    Instant silent_since;
     std::optional<Instant> slow_at;
     bool pinging = false;
   };

@@ -156,7 +156,7 @@ std::optional<BlockId> CopySender::take_next() {
 CopySender::Outcome CopySender::send(const BlockId& id) {
   std::set<std::string> tried;
   const auto usable = [&](const Member& worker) {
-    return !tried.contains(worker.name) && !peers_.is_silent(worker) && !peers_.has_slow_disk(worker.name);
+    return !tried.contains(worker.name) && !peers_.is_lost(worker) && !peers_.has_slow_disk(worker.name);
   };
   bool one_lags = false;
   Placement held;

@@ -1,4 +1,5 @@
 #include "node/pieces/homes.hpp"
+#include "store/coding/pairs.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -153,7 +154,7 @@ TEST(Homes, FollowTheThreadsAsFarAsThePageCacheHoldsTheShare) {
   EXPECT_EQ(weight_at(250'000), 1);
 }
 
-TEST(Homes, AreFewOfAThousandOnDifferentHostsAndEachJobHasItsOwn) {
+std::vector<Member> a_thousand() {
   std::vector<Member> workers;
   for (Index i = 0; i < 1000; ++i) {
     workers.push_back({.name = fmt::format("worker{}", i),
@@ -162,23 +163,53 @@ TEST(Homes, AreFewOfAThousandOnDifferentHostsAndEachJobHasItsOwn) {
                        .memory = 3 * kGiB,
                        .disk_free = 24 * kGiB});
   }
-  const std::vector<Index> few = few_takers(workers, {64'000}, "job");
+  return workers;
+}
+
+TEST(Homes, AreFewOfAThousandOnDifferentHostsAndEachJobHasItsOwn) {
+  std::vector<Member> workers = a_thousand();
+  const auto homes_of = [&](Index n, Index job = 0) {
+    return deal_to_team(workers, in_raw_parts(fmt::format("matrix.{}", job), {n}), {});
+  };
+  const std::vector<Index> few = homes_of(64'000);
   std::map<std::string, std::set<Index>> hosts;
-  for (const Index home : deal_homes_among(few, workers, {64'000}))
-    hosts[workers[home].site].insert(home / 5);
-  for (const char* site : {"a", "b", "c", "d"}) EXPECT_EQ(hosts[site].size(), 16u);
-  EXPECT_EQ(few.size(), 64u);
+  for (const Index home : few) hosts[workers[home].site].insert(home / 5);
+  std::size_t all_hosts = 0;
+  for (const char* site : {"a", "b", "c", "d"}) {
+    EXPECT_NEAR(hosts[site].size(), few.size() / 4.0, 1);
+    all_hosts += hosts[site].size();
+  }
+  EXPECT_EQ(all_hosts, few.size());
+  EXPECT_NEAR(few.size(), 60, 4);
 
   std::map<Index, Index> matrices;
   for (Index job = 0; job < 100; ++job) {
-    for (const Index taker : few_takers(workers, {64'000}, fmt::format("job{}", job))) ++matrices[taker];
+    for (const Index taker : homes_of(64'000, job)) ++matrices[taker];
   }
   EXPECT_GT(matrices.size(), 990u);
   for (const auto& [taker, count] : matrices) EXPECT_LT(count, 20);
 
-  EXPECT_EQ(few_takers(workers, {300'000}, "job").size(), 1000u);
+  EXPECT_EQ(homes_of(8000).size(), 16u);
+  EXPECT_EQ(homes_of(320'000).size(), 1000u);
   workers[7].disk_free = kGiB / 2;
-  EXPECT_EQ(few_takers(workers, {64'000}, "job").size(), 1000u);
+  EXPECT_EQ(homes_of(64'000).size(), 1000u);
+}
+
+TEST(Homes, OfStripsAreWholePairsAndTheTwinStandsIn) {
+  std::vector<Member> workers = a_thousand();
+  const TeamMatrix matrix = in_strips("matrix.1", 490, 500'000'000'000);
+  const store::Pairs pairs(matrix.bucket, workers);
+  const std::vector<Index> homes = deal_to_team(workers, matrix, {});
+  EXPECT_EQ(ceil_div(matrix.units, std::ssize(homes)), 3);
+  for (const Index home : homes) EXPECT_EQ(std::ranges::count(homes, pairs.twin_of(home)), 1);
+  EXPECT_EQ(deal_to_team(workers, matrix, {.team_workers = 300}).size(), 300u);
+
+  const Index down = homes[5];
+  workers[down].live = false;
+  const std::vector<Index> after = deal_to_team(workers, matrix, {});
+  ASSERT_EQ(after.size(), homes.size());
+  for (std::size_t strip = 0; strip < homes.size(); ++strip)
+    EXPECT_EQ(after[strip] + (after[strip] >= down), strip == 5 ? pairs.twin_of(down) : homes[strip]);
 }
 
 TEST(Homes, AreNotOnAVotersOnlyCoreUnlessManyWorkersAre) {
