@@ -42,6 +42,20 @@ def test_single_precision_counts_as_rounded() -> None:
         farsolve.solve(hilbert(9).astype(np.float32), np.ones(9), here=True)
 
 
+def test_so_it_does_in_blocks_even_if_its_numbers_are_whole() -> None:
+    a, b = np.array([[3001., 3003], [3003, 3005]]), B[:2, 0]
+    with pytest.warns(LinAlgWarning):
+        assert a @ farsolve.solve(iter(a), b, here=True) == pytest.approx(b)
+    with pytest.raises(np.linalg.LinAlgError):
+        farsolve.solve(iter(a.astype(np.float32)), b, here=True)
+
+
+@pytest.mark.parametrize("a, single", [(A, np.float32), (A + 1j * A[::-1].T, np.complex64)])
+def test_a_first_block_in_single_precision_rounds_no_later_one(a: np.ndarray, single: type) -> None:
+    blocks = [a[:7].astype(single), a[7:]]
+    assert np.vstack(blocks) @ farsolve.solve(iter(blocks), B, here=True) == pytest.approx(B, abs=1e-11)
+
+
 def test_few_trustworthy_digits_are_a_warning() -> None:
     with pytest.warns(LinAlgWarning):
         farsolve.solve(hilbert(10), np.ones(10), here=True)

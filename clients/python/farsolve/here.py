@@ -16,7 +16,7 @@ from .arrays import Array
 from .errors import InvalidInput, Timeout, Unavailable
 from .job import check_none_is_empty, warn_the_caller
 from .library import INVALID
-from .sources import SLAB_BYTES, File, Source, Yielded
+from .sources import SLAB_BYTES, File, InMemory, Source, Yielded
 from .status import Json, failure_of
 
 PACKAGE = Path(__file__).resolve().parent
@@ -43,10 +43,20 @@ def _slabs(source: Source, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Iter
             yield np.ascontiguousarray(block, dtype).reshape(-1).view(np.uint8)
 
 
+def _stays_single(source: Source) -> bool:
+    """The verdict counts its rounding. But only an array's dtype is sure: later blocks may be wider."""
+    return isinstance(source, InMemory) and source.description["float32"]
+
+
+def _hidden_rounding(source: Source) -> float:
+    """What its copy does not show: single precision that was widened, or what netCDF has unpacked."""
+    is_widened = source.description.get("float32") and not _stays_single(source)
+    return float(max(source.description.get("rounding", 0), 2**-23 if is_widened else 0))
+
+
 def _copy(source: Source, name: str, file: IO[bytes]) -> None:
-    """Single precision stays so, since the verdict counts its rounding."""
     single = np.dtype("<c8" if source.dtype.kind == "c" else "<f4")
-    dtype = single if source.description["float32"] else source.dtype
+    dtype = single if _stays_single(source) else source.dtype
     shape = (source.width,) * 2 if isinstance(source, Yielded) else source.shape or ()
     np.lib.format.write_array_header_1_0(  # type: ignore[no-untyped-call]
         file, {"descr": dtype.str, "fortran_order": False, "shape": shape})
@@ -61,8 +71,7 @@ def _copy(source: Source, name: str, file: IO[bytes]) -> None:
 
 
 def _flags(options: Json, sources: dict[str, Source]) -> list[str]:
-    # No file shows by how much netCDF has rounded what it unpacks.
-    rounding = max(source.description.get("rounding", 0) for source in sources.values())
+    rounding = max(_hidden_rounding(sources["A"]), _hidden_rounding(sources["b"]))
     stated = options["entry_error"]
     if rounding and (stated is None or stated > 1e-15):
         stated = max(stated or 0, rounding)
