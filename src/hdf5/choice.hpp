@@ -38,12 +38,19 @@ inline Result<std::string> the_one(const std::vector<std::string>& candidates,
                listed(candidates.empty() ? contents : candidates));
 }
 
+inline bool is_named(const std::string& path, const std::string& names) {
+  // Octave has each variable in a group of its name.
+  return std::regex_search(path, std::regex("(^|/)(" + names + ")(/value)?$", std::regex::icase));
+}
+
+// A model may be saved with its mesh or an earlier answer, and without its loads.
+inline bool is_named_as_no_load(const std::string& path) {
+  return is_named(path,
+                  "[xu]0?|solution|displacements?|xyz|coord(inate)?s?|points|positions?|nodes|dofs|ids");
+}
+
 // A square beside a vector may be n load cases. Only the names of A·x = b or K·u = f, on both, rule that out.
 inline bool are_named_as_a_system(const std::string& square, const std::string& oblong) {
-  const auto is_named = [](const std::string& path, const std::string& names) {
-    // Octave has each variable in a group of its name.
-    return std::regex_search(path, std::regex("(^|/)(" + names + ")(/value)?$", std::regex::icase));
-  };
   return is_named(square, "[AK](mat)?|matrix|stiffness") && is_named(oblong, "[bf]|rhs|loads?|forces?");
 }
 
@@ -66,6 +73,11 @@ inline Result<std::string> only_candidate(const std::vector<std::string>& conten
     if (kinds[i] == Kind::unreadable || (kinds[i] == Kind::square && !square_is_a) ||
         (kinds[i] == Kind::oblong && sought != "A") || (kinds[i] == Kind::one_entry && sought == "any"))
       candidates.push_back(contents[i]);
+  }
+  if (sought.starts_with('b') && candidates.size() == 1 && is_named_as_no_load(candidates[0])) {
+    return error(Code::invalid,
+                 "has only {0} that could be b, and that is no name for loads; if it is b, say FILE:{0}",
+                 candidates[0]);
   }
   return the_one(candidates, contents, sought == "any" ? "meant" : sought.substr(0, 1));
 }

@@ -259,6 +259,22 @@ def test_no_dataset_is_passed_over_that_may_be_the_one_meant(cluster, loads_in, 
     assert loads_in(file) == pytest.approx(B)
 
 
+@pytest.mark.parametrize("file", ["model.npz", "model.h5", "model.mat"])
+@pytest.mark.parametrize("name", ["x", "coords"])
+def test_a_mesh_or_an_answer_beside_a_is_not_taken_for_b(loads_in, file, name):
+    arrays = {"K": A, name: B}
+    np.savez("model.npz", **arrays), scipy.io.savemat("model.mat", arrays)
+    with h5py.File("model.h5", "w") as root:
+        root.update(arrays)
+    a = file + ":order=C" * file.endswith("h5")
+    reply = subprocess.run([program(), "solve", "--here", a, file, "-o", "x.npy"], capture_output=True,
+                           text=True)
+    assert reply.returncode == BAD_INPUT and f"FILE:{name}" in reply.stderr
+    assert loads_in(f"{file}:{name}").ravel() == pytest.approx(B)
+    np.savez("alone.npz", **{name: B})
+    assert loads_in("alone.npz") == pytest.approx(B)
+
+
 def test_python_takes_a_series_by_position_whatever_its_index(configured):
     for index in np.linspace(0, 300, N), [4.0, 2, 6, 1, 5, 3]:
         assert A @ farsolve.solve(A, pandas.Series(B, index=index)) == pytest.approx(B)

@@ -55,6 +55,7 @@ class Reading {
       line_ = records.line();
       if (records.is_comment()) {
         note_comment(line, records.cells());
+        if (rows == 0 && headings_ == 0) line_above_ = line.substr(line.find_first_of("#%!") + 1);
         continue;
       }
       if (records.is_blank() && !(cols == 1 && line == "\"\"")) {
@@ -75,7 +76,7 @@ class Reading {
       keep_chosen(cells);
       if (rows == 0 && !skip_ && (is_heading(cells) || heads_an_index)) {
         for (FinerSplit& finer : finer_splits_) finer.add_heading(line);
-        empty_row_ = 0;
+        empty_row_ = 0, line_above_ = line;
         if (!heads_an_index) note_skipped(line, cells);
         continue;
       }
@@ -128,6 +129,7 @@ class Reading {
              "{}:columns={}-{}, which keeps it",
              k + 1, file_->name(), first + 1, cols);
     }
+    check_no_column_may_be_coordinates();
   }
   bool first_column_counts() const { return rows >= kFewestToTell && counts_[0]; }
 
@@ -239,6 +241,20 @@ class Reading {
   std::string first_line;
 
  private:
+  void check_no_column_may_be_coordinates() const {
+    std::vector<std::string_view> cells;
+    split_into_cells(line_above_, delimiter_.sign, cells);
+    std::erase_if(cells,
+                  [](std::string_view cell) { return cell.starts_with('[') || cell.starts_with('('); });
+    const auto found = std::ranges::find_if(cells, is_heading_of_coordinates);
+    // Between spaces, each word of a title is a cell.
+    if (found == cells.end() || (delimiter_.sign == ' ' && std::ssize(cells) != cols)) return;
+    refuse(*file_,
+           "has a column headed {:?}, which may hold coordinates; name those that hold the numbers, as in "
+           "{}:columns={}-{}, which keeps it",
+           *found, file_->name(), 1 + has_an_index(), cols);
+  }
+
   bool has_only_labels(Index column) const {
     return column < std::ssize(heads_labels_) && heads_labels_[column] && is_whole_[column];
   }
@@ -377,7 +393,8 @@ class Reading {
   std::optional<Index> skip_;
   Mark delimiter_, decimal_;
   Index line_ = 0, first_row_line_ = 0, numbers_ = 0;
-  Index headings_ = 0;  // in the last line above the numbers
+  Index headings_ = 0;      // in the last line above the numbers
+  std::string line_above_;  // the last heading, or without one the last comment, as numpy writes a header
   bool has_empty_column_ = false;
   std::size_t hash_ = 0;
   struct {

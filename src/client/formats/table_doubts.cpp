@@ -26,6 +26,19 @@ bool is_a_number_of_its_own(std::string_view cell) {
   return !is_padded && is_number(cell);
 }
 
+// Whether it has one of `words`, and no others but `fillers`.
+bool is_made_of(std::string_view heading, std::span<const std::string_view> words,
+                std::span<const std::string_view> fillers) {
+  std::string small(heading);
+  for (char& c : small) c = char(std::tolower(static_cast<unsigned char>(c)));
+  const auto is_telling = [&](std::string_view word) { return std::ranges::count(words, word) > 0; };
+  const auto is_other = [&](std::string_view word) {
+    return !is_telling(word) && std::ranges::count(fillers, word) == 0;
+  };
+  constexpr std::string_view kBetween = " _.#-/()[]";
+  return count_words(small, kBetween, is_telling) > 0 && count_words(small, kBetween, is_other) == 0;
+}
+
 }  // namespace
 
 void FinerSplit::add_heading(std::string_view line) {
@@ -77,11 +90,14 @@ bool Numbering::is_possible() const {
 
 bool is_heading_of_labels(std::string_view cell) {
   constexpr std::string_view kWords[] = {"node", "nodes", "nodeid", "dof", "id", "index", "no", "nr", "row"};
-  std::string small(cell);
-  for (char& c : small) c = char(std::tolower(static_cast<unsigned char>(c)));
-  const auto is_label = [&](std::string_view word) { return std::ranges::count(kWords, word) > 0; };
-  const auto is_other = [&](std::string_view word) { return !is_label(word) && word != "number"; };
-  return count_words(small, " _.#", is_label) > 0 && count_words(small, " _.#", is_other) == 0;
+  constexpr std::string_view kFillers[] = {"number"};
+  return is_made_of(cell, kWords, kFillers);
+}
+
+bool is_heading_of_coordinates(std::string_view cell) {
+  constexpr std::string_view kWords[] = {"x", "y", "z", "coord", "coordinate", "pos", "position", "location"};
+  constexpr std::string_view kFillers[] = {"node", "m", "cm", "mm", "in", "ft"};
+  return is_made_of(cell, kWords, kFillers);
 }
 
 bool is_label_of_a_total(std::string_view cell) {

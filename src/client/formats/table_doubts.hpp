@@ -50,6 +50,8 @@ class Numbering {
 
 // Such as "node", "Node ID" and "dof".
 bool is_heading_of_labels(std::string_view cell);
+// Such as "x", "Z [m]" and "position".
+bool is_heading_of_coordinates(std::string_view cell);
 bool is_label_of_a_total(std::string_view cell);
 
 // Whether a line that has words may be a row of `cols` numbers all the same, with a label or a mistake.

@@ -106,6 +106,19 @@ TEST(Tables, TheNumbersOfRowsAreNeverALoadCase) {
   EXPECT_THAT(read(",node,f\n0,101,0.5\n1,105,2\n2,106,3\n"), HasSubstr("columns=3-3"));
 }
 
+TEST(Tables, CoordinatesUnderTheirHeadingAreNoLoadCase) {
+  for (const char* text :
+       {"x,load\n0.1,0.5\n0.3,2\n", "Z [m];F [N]\n0.1;0.5\n0.3;2\n", "# x f\n0.1 0.5\n0.3 2\n",
+        "# position,f\n0.1,0.5\n0.3,2\n", "x (mm) f (N)\n0.1 0.5\n0.3 2\n", "y-coord,f\n0.1,0.5\n0.3,2\n"}) {
+    EXPECT_THAT(read(text), HasSubstr("may hold coordinates")) << text;
+    EXPECT_EQ(read(text, "columns=2"), "0.5; 2") << text;
+  }
+  for (const std::string heading : {"Fx,Fy", "wind x,wind y", "x [kN],y [kN]"})
+    EXPECT_EQ(read(heading + "\n0.1,0.5\n0.3,2\n", "order=C"), "0.1 0.5; 0.3 2") << heading;
+  EXPECT_EQ(read("# wind in x and y\n0.1 0.5\n0.3 2\n", "order=C"), "0.1 0.5; 0.3 2");
+  EXPECT_EQ(read("x\n0.5\n2\n"), "0.5; 2");
+}
+
 TEST(Tables, TheNumbersOfNodesMayHaveGapsAndComeInAnyOrder) {
   const auto beside_loads = [](const std::function<int(int)>& first) {
     std::string text;
