@@ -8,16 +8,25 @@
 namespace farsolve::examples::bem {
 namespace {
 
-[[gnu::always_inline]] inline void put(const Tensor& block, Index first_column, std::array<double*, 3> rows) {
-  const auto put_row = [&](Vec values, double* row) {
-    row[first_column] = values.x;
-    row[first_column + 1] = values.y;
-    row[first_column + 2] = values.z;
-  };
-  put_row(block.x, rows[0]);
-  put_row(block.y, rows[1]);
-  put_row(block.z, rows[2]);
-}
+// One of a point's three equations, as it is written.
+struct Equation {
+  [[gnu::always_inline]] void enter(Index element, Vec block, double given) {
+    row[3 * element] = block.x, row[3 * element + 1] = block.y, row[3 * element + 2] = block.z;
+    rhs += given;
+  }
+
+  // Of the elements `first + k`, for k from `from` to before `to`. The sums are taken in their order.
+  void enter(const FarField::Row& far, Index first, Index from, Index to) {
+    Equation own = *this;  // which the row cannot alias
+    for (Index k = from; k < to; ++k)
+      own.enter(first + k, far.block[k], far.given[k]), own.sum_of_h += far.h[k];
+    *this = own;
+  }
+
+  double* row = nullptr;
+  double rhs = 0;
+  Vec sum_of_h = {};
+};
 
 }  // namespace
 
@@ -30,11 +39,10 @@ Collocation::Collocation(const Structure& structure, Index n)
 
 void Collocation::fill_rows(Index first_row, std::span<double> a, std::span<double> b) const {
   const auto wanted = [&](Index row) { return row >= 0 && row < std::ssize(b); };
-  std::vector<double> discarded(n());
   for (Index point = first_row / 3; 3 * point < first_row + std::ssize(b); ++point) {
     const Index top = 3 * point - first_row;
     ThreeRows rows;
-    for (int k = 0; k < 3; ++k) rows[k] = wanted(top + k) ? &a[(top + k) * n()] : discarded.data();
+    for (int k = 0; k < 3; ++k) rows[k] = wanted(top + k) ? &a[(top + k) * n()] : nullptr;
     const Vec rhs = collocate(point, rows);
     for (int k = 0; k < 3; ++k) {
       if (wanted(top + k)) b[top + k] = rhs[k];
@@ -65,8 +73,8 @@ void Collocation::fill_block(std::span<const Index> rows, std::span<const Index>
     const Vec source = mesh_.elements[point].centre;
     for (Index w = 0; w < std::ssize(wanted); ++w) {
       const Index k = w % FarField::kRun;
-      if (k == 0) far_field.compute(source, w / FarField::kRun, far);
-      entries[w] = far.is_near[k] == 0 ? far.block[k][component]
+      if (k == 0) far_field.compute(source, w / FarField::kRun, int(component), far);
+      entries[w] = far.is_near[k] == 0 ? far.rows[component].block[k]
                                        : Influence::of(kelvin_.integrate(source, mesh_.shapes[wanted[w]]),
                                                        elements[w].supported, elements[w].given)
                                              .block[component];
@@ -82,35 +90,42 @@ Vec Collocation::collocate(Index point, ThreeRows rows) const {
   const bool at_gauge = point == count;
   const Vec source = at_gauge ? gauge_ : mesh_.elements[point].centre;
 
-  Vec rhs;
-  Tensor sum_of_h;
-  const auto enter = [&](Index e, const Influence& influence) {
-    put(influence.block, 3 * e, rows), rhs += influence.given;
+  std::array<Equation, 3> equations = {{{rows[0]}, {rows[1]}, {rows[2]}}};
+  const bool is_one = std::ranges::count(rows, nullptr) == 2;
+  const int axis = !is_one ? FarField::kAllAxes : rows[0] ? 0 : rows[1] ? 1 : 2;
+  const auto for_each_row = [&](const auto& write) {
+    for (int i = 0; i < 3; ++i) {
+      if (rows[i]) write(i, equations[i]);
+    }
   };
   const auto influence_of = [&](Index e, const Kelvin::Integrals& integrals) {
     return Influence::of(integrals, mesh_.elements[e].supported, mesh_.elements[e].given);
   };
   FarField::Influences far;
-  for (Index e = 0; e < count; ++e) {
-    const Index k = e % FarField::kRun;
-    if (k == 0) far_field_.compute(source, e / FarField::kRun, far);
-    if (e == point) continue;
-    if (far.is_near[k] != 0) [[unlikely]] {
-      const Influence near = influence_of(e, kelvin_.integrate(source, mesh_.shapes[e]));
-      far.block.set(k, near.block), far.given.set(k, near.given), far.h.set(k, near.h);
+  for (Index first = 0; first < count; first += FarField::kRun) {
+    const Index size = std::min(FarField::kRun, count - first);
+    const Index own = point >= first ? std::min(point - first, size) : size;
+    far_field_.compute(source, first / FarField::kRun, axis, far);
+    for (Index k = 0; far.has_near && k < size; ++k) {
+      if (far.is_near[k] == 0 || k == own) continue;
+      const Influence near = influence_of(first + k, kelvin_.integrate(source, mesh_.shapes[first + k]));
+      for_each_row([&](int i, Equation&) { far.rows[i].set(k, near, i); });
     }
-    enter(e, {far.block[k], far.given[k]});
-    sum_of_h += far.h[k];
+    for_each_row([&](int i, Equation& equation) {
+      equation.enter(far.rows[i], first, 0, own), equation.enter(far.rows[i], first, own + 1, size);
+    });
   }
 
   // A rigid translation needs no traction. That gives c and the strongly singular integral of T together.
-  const Tensor own_h = -1 * sum_of_h;
-  if (!at_gauge)
-    enter(point, influence_of(point, {kelvin_.integrate_around(source, mesh_.shapes[point]), own_h}));
-  for (int i = 0; i < 3; ++i) {
-    for (int j = 0; j < n() % 3; ++j) rows[i][3 * count + j] = at_gauge ? own_h[i][j] : 0;
+  const Tensor own_h = -1 * Tensor{equations[0].sum_of_h, equations[1].sum_of_h, equations[2].sum_of_h};
+  if (!at_gauge) {
+    const Influence own = influence_of(point, {kelvin_.integrate_around(source, mesh_.shapes[point]), own_h});
+    for_each_row([&](int i, Equation& equation) { equation.enter(point, own.block[i], own.given[i]); });
   }
-  return rhs;
+  for_each_row([&](int i, Equation& equation) {
+    for (int j = 0; j < n() % 3; ++j) equation.row[3 * count + j] = at_gauge ? own_h[i][j] : 0;
+  });
+  return {equations[0].rhs, equations[1].rhs, equations[2].rhs};
 }
 
 std::unique_ptr<Example> discretise(const Structure& structure, Index n) {

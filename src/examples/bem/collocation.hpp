@@ -19,7 +19,7 @@ class Collocation : public Example {
   bool has_cheap_blocks() const override { return true; }
 
  private:
-  using ThreeRows = std::array<double*, 3>;
+  using ThreeRows = std::array<double*, 3>;  // null if it is not wanted
 
   void fill_rows(Index first_row, std::span<double> a, std::span<double> b) const override;
   Vec collocate(Index point, ThreeRows rows) const;

@@ -8,17 +8,33 @@ namespace {
 // From this many diameters away, an element is integrated by its centre alone.
 constexpr double kFarDiameters = 6;
 
-FARSOLVE_VECTORIZED void compute_run(Kelvin kelvin, Vec source, const FarField::Elements& __restrict elements,
-                                     FarField::Influences& __restrict out) {
+template <int kAxis>
+[[gnu::always_inline]] inline void compute_rows(Kelvin kelvin, Vec source,
+                                                const FarField::Elements& __restrict elements,
+                                                FarField::Influences& __restrict out) {
+  std::int64_t near = 0;
   for (Index k = 0; k < FarField::kRun; ++k) {
     const Vec r = elements.centre[k] - source;
     const double area = elements.area[k];
     const Influence influence =
         Influence::of({kelvin.displacement(r, area), kelvin.traction(r, elements.normal[k], area)},
                       elements.supported[k] != 0, elements.given[k]);
-    out.block.set(k, influence.block), out.given.set(k, influence.given), out.h.set(k, influence.h);
+    if (kAxis == 0 || kAxis == FarField::kAllAxes) out.rows[0].set(k, influence, 0);
+    if (kAxis == 1 || kAxis == FarField::kAllAxes) out.rows[1].set(k, influence, 1);
+    if (kAxis == 2 || kAxis == FarField::kAllAxes) out.rows[2].set(k, influence, 2);
     out.is_near[k] = norm(r) < elements.far_from[k] ? 1 : 0;
+    near += norm(r) < elements.far_from[k];
   }
+  out.has_near = near > 0;
+}
+
+FARSOLVE_VECTORIZED void compute_run(Kelvin kelvin, Vec source, int axis,
+                                     const FarField::Elements& __restrict elements,
+                                     FarField::Influences& __restrict out) {
+  if (axis == 0) return compute_rows<0>(kelvin, source, elements, out);
+  if (axis == 1) return compute_rows<1>(kelvin, source, elements, out);
+  if (axis == 2) return compute_rows<2>(kelvin, source, elements, out);
+  compute_rows<FarField::kAllAxes>(kelvin, source, elements, out);
 }
 
 }  // namespace
@@ -34,8 +50,8 @@ FarField::FarField(const Kelvin& kelvin, const std::vector<Element>& elements)
   }
 }
 
-void FarField::compute(Vec source, Index run, Influences& out) const {
-  compute_run(kelvin_, source, runs_[run], out);
+void FarField::compute(Vec source, Index run, int axis, Influences& out) const {
+  compute_run(kelvin_, source, axis, runs_[run], out);
 }
 
 }  // namespace farsolve::examples::bem

@@ -38,27 +38,31 @@ class FarField {
 
     Numbers x, y, z;
   };
-  struct Tensors {
-    [[gnu::always_inline]] Tensor operator[](Index k) const { return {x[k], y[k], z[k]}; }
-    [[gnu::always_inline]] void set(Index k, const Tensor& t) { x.set(k, t.x), y.set(k, t.y), z.set(k, t.z); }
-
-    Vecs x, y, z;
-  };
   struct Elements {
     Vecs centre, normal, given;
     Numbers area, far_from, supported;
   };
-  struct Influences {
-    Tensors block;
-    Vecs given;
-    Tensors h;
-    Numbers is_near;  // and so the rest means nothing
+  // On one of the source's three equations.
+  struct Row {
+    [[gnu::always_inline]] void set(Index k, const Influence& all, int axis) {
+      block.set(k, all.block[axis]), given[k] = all.given[axis], h.set(k, all.h[axis]);
+    }
+
+    Vecs block;
+    Numbers given;
+    Vecs h;
   };
+  struct Influences {
+    std::array<Row, 3> rows;
+    Numbers is_near;  // and so the rest means nothing
+    bool has_near;
+  };
+  static constexpr int kAllAxes = -1;
 
   FarField(const Kelvin& kelvin, const std::vector<Element>& elements);
 
-  // Of the elements from run · kRun on.
-  void compute(Vec source, Index run, Influences& out) const;
+  // Of the elements from run · kRun on: on the equation of one axis, which costs half as much as all three.
+  void compute(Vec source, Index run, int axis, Influences& out) const;
 
  private:
   Kelvin kelvin_;
