@@ -97,9 +97,11 @@ class TcpNetwork final : public Network {
   std::shared_ptr<pacing::Link> link_to(const Address& peer, Priority priority) {
     std::shared_ptr<pacing::Link>& link = links_[{options_.site_of(peer), priority}];
     if (link) return link;
-    return link = priority != Priority::background
-                      ? std::make_shared<pacing::Link>()
-                      : std::make_shared<pacing::Link>([&loop = loop_] { return loop.is_computing(); });
+    if (priority <= Priority::bulk) return link = std::make_shared<pacing::Link>();
+    using Manner = pacing::Window::Manner;
+    return link =
+               std::make_shared<pacing::Link>(priority == Priority::upload ? Manner::yields : Manner::trails,
+                                              [&loop = loop_] { return loop.is_computing(); });
   }
 
   void open(const Address& peer, Priority priority, Route& route) {

@@ -20,9 +20,10 @@ Status Store::broadcast(const BlockId& id, const Buffer& bytes) {
   for (const Member* worker : cluster_map->ring()) {
     calls.spawn([&, worker] {
       const Piece piece{id, {}, {bytes.size(), checksum, bytes.size(), worker->name == peers.self().name}};
+      const InClass in_class(TrafficClass::control);
       pb::StoreWrite request;
       *request.mutable_piece() = to_message(piece);
-      const auto reply = peers.call<pb::StoreWritten>(*worker, request, kTimeout, bytes, Priority::urgent);
+      const auto reply = peers.call<pb::StoreWritten>(*worker, request, kTimeout, bytes);
       if (reply && !reply->message.busy()) held.add(worker->name, piece.shape, piece.label);
       ++ended;
       one_ended.notify();

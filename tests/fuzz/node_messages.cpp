@@ -30,7 +30,7 @@ class Wiretap {
   // A reply does not say what it is, so it goes by its request's type.
   std::string kind_of(const std::string& header) {
     const std::string call = header.substr(kCall, kBody - kCall);
-    if (header[0] == kRequest) requests_[call] = header.substr(kSubject, kCall - kSubject);
+    if ((header[0] & 15) == kRequest) requests_[call] = header.substr(kSubject, kCall - kSubject);
     return header[0] == kReply ? kReply + requests_[call] : header.substr(0, kCall);
   }
 

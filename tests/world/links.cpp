@@ -131,7 +131,7 @@ void Links::send(Port& sender, const Address& to, Packet packet, Priority priori
 
   const bool remote = &sender != &receiver;
   const bool queues = remote && priority != Priority::urgent;
-  Instant& sent_by = priority == Priority::background ? sender.background_sent_by_ : sender.bulk_sent_by_;
+  Instant& sent_by = priority > Priority::bulk ? sender.background_sent_by_ : sender.bulk_sent_by_;
   Instant departure = queues ? std::max({timeline_.now(), sender.bulk_sent_by_, sent_by}) : timeline_.now();
   if (remote) departure += Seconds(double(size) / conditions_.node_bytes_per_s);
   if (queues) sent_by = departure;

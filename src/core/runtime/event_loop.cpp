@@ -9,12 +9,16 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <deque>
+#include <map>
+#include <optional>
 #include <random>
 #include <thread>
 #include <unordered_map>
 
 #include "core/runtime/compute_lane.hpp"
 #include "core/runtime/hang_detector.hpp"
+#include "core/runtime/lane_gate.hpp"
 
 namespace farsolve {
 namespace {
@@ -23,6 +27,9 @@ namespace asio = boost::asio;
 
 // Beside one for each core, so that a few slow fsyncs leave room for reads and hashing.
 constexpr Index kSpareIoThreads = 7;
+// Of those, the classes that yield leave so many to the others.
+constexpr Index kIoThreadsKept = 2;
+constexpr Seconds kAskGateAgainAfter{0.01};
 constexpr Seconds kLongestDelay{1e9};  // longer ones would overflow the clock
 
 std::mt19937_64 seeded_by_the_system() {
@@ -32,6 +39,12 @@ std::mt19937_64 seeded_by_the_system() {
 }
 
 }  // namespace
+
+struct EventLoop::Task {
+  Lane lane;
+  TrafficClass traffic_class;
+  Callback work, done;
+};
 
 struct EventLoop::State {
   struct Alarm {
@@ -43,14 +56,19 @@ struct EventLoop::State {
       : cores(std::max<Index>(compute_threads, 1)), hang_watch(hang_timeout) {}
 
   const Index cores;
-  std::atomic<Index> computing = 0;  // tasks of that lane, begun or not
+  std::atomic<Index> computing = 0;  // the solves' tasks in that lane, begun or not
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   std::unordered_map<Timer, Alarm> alarms;
   Timer next_timer = 1;
   std::mt19937_64 chance = seeded_by_the_system();
   HangDetector hang_watch;
+  LaneGate gate{cores, cores + kSpareIoThreads - kIoThreadsKept};
+  std::map<TrafficClass, std::deque<Task>> held;  // by the gate
+  bool will_ask_gate = false;
   ComputeLane compute{cores}, step{cores};
+  std::optional<ComputeLane>
+      yielding;  // in place of both, so that a solve never waits for such a task to end
   asio::thread_pool io{std::size_t(cores + kSpareIoThreads)};
   std::thread thread{[this] { context.run(); }};
 };
@@ -98,18 +116,47 @@ Runtime::Timer EventLoop::after(Seconds delay, Callback callback) {
 void EventLoop::cancel(Timer timer) { const auto removed = state_->alarms.extract(timer); }
 
 void EventLoop::offload(Lane lane, Callback work, Callback done) {
-  state_->computing += lane == Lane::compute;
-  auto task = [state = state_.get(), lane, work = std::move(work), done = std::move(done)]() mutable {
-    state->hang_watch.run(work);
-    state->computing -= lane == Lane::compute;
+  Task task{lane, traffic_class(), std::move(work), std::move(done)};
+  if (!yields(task.traffic_class)) return start(std::move(task));
+  state_->held[task.traffic_class].push_back(std::move(task));
+  start_held_tasks();
+}
+
+void EventLoop::start(Task task) {
+  State* const state = state_.get();
+  const Lane lane = task.lane;
+  const bool task_yields = yields(task.traffic_class), is_kernel = lane == Lane::compute && !task_yields;
+  state->computing += is_kernel;
+  state->gate.note_start(task.traffic_class, now());
+  auto run = [this, state, is_kernel, task = std::move(task)]() mutable {
+    state->hang_watch.run(task.work);
+    state->computing -= is_kernel;
     // `work` goes back too, so that its captures are destroyed on the loop.
-    asio::post(state->context, [work = std::move(work), done = std::move(done)]() mutable {
-      work = nullptr;
-      done();
+    asio::post(state->context, [this, task = std::move(task)]() mutable {
+      task.work = nullptr;
+      state_->gate.note_end(task.traffic_class, now());
+      start_held_tasks();
+      task.done();
     });
   };
-  if (lane == Lane::io) return asio::post(state_->io, std::move(task));
-  (lane == Lane::compute ? state_->compute : state_->step).post(std::move(task));
+  if (lane == Lane::io) return asio::post(state->io, std::move(run));
+  if (!task_yields) return (lane == Lane::compute ? state->compute : state->step).post(std::move(run));
+  if (!state->yielding) state->yielding.emplace(state->cores);
+  state->yielding->post(std::move(run));
+}
+
+void EventLoop::start_held_tasks() {
+  bool some_wait = false;
+  for (auto& [its_class, line] : state_->held) {
+    for (; !line.empty() && state_->gate.may_start(its_class, now()); line.pop_front())
+      start(std::move(line.front()));
+    some_wait |= !line.empty();
+  }
+  if (!some_wait || std::exchange(state_->will_ask_gate, true)) return;
+  after(kAskGateAgainAfter, [this] {
+    state_->will_ask_gate = false;
+    start_held_tasks();
+  });
 }
 
 asio::io_context& EventLoop::context() { return state_->context; }

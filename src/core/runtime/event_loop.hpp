@@ -28,11 +28,15 @@ class EventLoop final : public Runtime {
   void offload(Lane lane, Callback work, Callback done) override;
 
   boost::asio::io_context& context();  // for sockets
-  // Whether all threads of the compute lane are at work. Any thread may ask.
+  // Whether solves keep all threads of the compute lane at work. Any thread may ask.
   bool is_computing() const;
 
  private:
+  struct Task;
+
   void watch_for_hangs();
+  void start(Task task);
+  void start_held_tasks();
 
   struct State;
   std::unique_ptr<State> state_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <future>
 
@@ -65,6 +66,7 @@ class Fiber : public Linked {
   static inline thread_local Fiber* running = nullptr;
   Runtime& runtime;
   int shields = 0;
+  TrafficClass traffic_class = TrafficClass::solve;
 
  private:
   Fiber(Runtime& runtime, std::function<void()> body, std::function<void()> on_end)
@@ -133,6 +135,12 @@ class Alarm {
 Shield::Shield() { ++Fiber::current().shields; }
 Shield::~Shield() { --Fiber::current().shields; }
 
+TrafficClass traffic_class() { return Fiber::running ? Fiber::running->traffic_class : TrafficClass::solve; }
+
+InClass::InClass(TrafficClass traffic_class)
+    : before_(std::exchange(Fiber::current().traffic_class, traffic_class)) {}
+InClass::~InClass() { Fiber::current().traffic_class = before_; }
+
 bool in_fiber() { return Fiber::running != nullptr; }
 void throw_if_cancelled() { Fiber::current().throw_if_cancelled(); }
 Runtime& this_runtime() { return Fiber::current().runtime; }
@@ -143,9 +151,10 @@ struct Scope::State {
   Index size = 0;
   Signal emptied = {};
   bool closing = false;
+  TrafficClass traffic_class = TrafficClass::solve;
 };
 
-Scope::Scope() : Scope(this_runtime()) {}
+Scope::Scope() : Scope(this_runtime()) { state_->traffic_class = traffic_class(); }
 Scope::Scope(Runtime& runtime) : state_(new State{runtime}) {}
 
 Scope::~Scope() {
@@ -163,6 +172,7 @@ void Scope::spawn(std::function<void()> body) {
   Fiber& fiber = *Fiber::launch(state_->runtime, std::move(body), [state = state_.get()] {
     if (--state->size == 0) state->emptied.notify();
   });
+  fiber.traffic_class = state_->traffic_class;
   state_->fibers.push_back(fiber);
   ++state_->size;
   if (state_->closing) fiber.cancel();
@@ -212,20 +222,37 @@ struct Semaphore::State {
   Index capacity;
   Index used = 0;
   List<Waiter> queue = {};
+  // If there is a reserve. Upkeep passes both, and uploads the second, before they join the queue.
+  std::shared_ptr<State> for_upkeep = {}, for_yielding = {};
+
+  static Permit acquire(std::shared_ptr<State> state, Index amount);
 
   void wake_first() {
     if (!queue.empty()) queue.front().fiber.wake();
   }
 };
 
-Semaphore::Semaphore(Index capacity) : state_(new State{capacity}) {
-  require(capacity > 0, "a semaphore has room for something");
+Semaphore::Semaphore(Index capacity, Index reserve) : state_(new State{capacity + reserve}) {
+  require(capacity > 0 && reserve >= 0, "a semaphore has room for something");
+  if (reserve == 0) return;
+  state_->for_upkeep.reset(new State{ceil_div(capacity, 2)});
+  state_->for_yielding.reset(new State{capacity});
 }
 Semaphore::~Semaphore() = default;
 
 Semaphore::Permit Semaphore::acquire(Index amount) {
-  throw_if_cancelled();
   const std::shared_ptr<State> state = state_;
+  if (!state->for_yielding || !yields(traffic_class())) return State::acquire(state, amount);
+  amount = std::min(amount, state->for_yielding->capacity);
+  const auto permits = std::make_shared<std::array<Permit, 3>>();
+  if (traffic_class() == TrafficClass::upkeep) (*permits)[0] = State::acquire(state->for_upkeep, amount);
+  (*permits)[1] = State::acquire(state->for_yielding, amount);
+  (*permits)[2] = State::acquire(state, amount);
+  return permits;
+}
+
+Semaphore::Permit Semaphore::State::acquire(std::shared_ptr<State> state, Index amount) {
+  throw_if_cancelled();
   amount = std::clamp<Index>(amount, 0, state->capacity);
 
   // Served or cancelled, whoever leaves the queue lets the next one try.

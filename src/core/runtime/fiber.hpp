@@ -6,6 +6,7 @@
 
 #include "core/error.hpp"
 #include "core/runtime/runtime.hpp"
+#include "core/runtime/traffic_class.hpp"
 
 // Fibers let a protocol be written as straight-line code on a Runtime's loop. A fiber yields only
 // inside the calls below that wait; between them nothing else on its node runs.
@@ -29,8 +30,8 @@ void throw_if_cancelled();
 // Owns fibers. Declare it after everything that they use.
 class Scope {
  public:
-  Scope();  // on the calling fiber's runtime
-  explicit Scope(Runtime& runtime);
+  Scope();                           // on the calling fiber's runtime, and in its TrafficClass
+  explicit Scope(Runtime& runtime);  // in the solves' class, whoever spawns there
   ~Scope();  // cancels its fibers and waits for them, even in a fiber that is itself cancelled
 
   // The fiber starts on a later turn of the loop, or never if cancelled first. A Failure that
@@ -62,11 +63,14 @@ class Signal {
 };
 
 // Bounds the use of something, first come first served. A request above the capacity runs alone.
+//
+// With a `reserve` there is so much more, which the classes that yield cannot take. So a solve's request does
+// not wait in their line. Upkeep then takes half of the capacity at most.
 class Semaphore {
  public:
   using Permit = std::shared_ptr<void>;
 
-  explicit Semaphore(Index capacity);
+  explicit Semaphore(Index capacity, Index reserve = 0);
   ~Semaphore();
   [[nodiscard]] Permit acquire(Index amount = 1);
 

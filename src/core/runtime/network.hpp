@@ -9,9 +9,10 @@
 
 namespace farsolve {
 
-// A packet never waits behind those of a later kind. Background packets take only what the others leave of a
-// link, and what the kernels leave of the sender's cores. That can be as little as half a megabyte a second.
-enum class Priority { urgent, bulk, background };
+// A packet never waits behind those of a later kind. Rpc puts those of the last two kinds there by their
+// TrafficClass. They keep no queue on a link, and so take what the others leave of it. Their least share is
+// about half a megabyte a second from a node to a site, and half of that for upkeep.
+enum class Priority { urgent, bulk, upload, upkeep };
 
 struct Packet {
   std::string header;

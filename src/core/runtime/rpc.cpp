@@ -4,6 +4,8 @@
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
 #include <boost/endian/conversion.hpp>
 #include <map>
 #include <vector>
@@ -15,6 +17,8 @@ namespace farsolve {
 namespace {
 
 constexpr Bytes kLargestUrgent = 64 * kKiB;
+// Of a class that yields. Its questions and answers are urgent, but its data is not, however finely cut.
+constexpr Bytes kLargestUrgentPayload = 4 * kKiB;
 constexpr Index kMostHandlersOfAType = 4096;
 // A caller does not hear that a reply was lost with a connection that never opened. So it asks now and then.
 constexpr Seconds kRemindAfter{20};
@@ -22,16 +26,29 @@ constexpr char kNotServed[] = "does not serve this request now";  // in every re
 
 enum class Kind : char { one_way = 1, request, reply, failure, reminder };
 
-// A packet's header is the kind (1 byte), the subject (8), the call's id (8), and then the body.
+// Of a request, by the upper half of its first byte. One that names no class is in the solves'.
+constexpr std::array kClassOfCode{TrafficClass::solve, TrafficClass::control, TrafficClass::upload,
+                                  TrafficClass::upkeep};
+
+Priority priority_of(TrafficClass traffic_class) {
+  if (!yields(traffic_class))
+    return traffic_class == TrafficClass::control ? Priority::urgent : Priority::bulk;
+  return traffic_class == TrafficClass::upload ? Priority::upload : Priority::upkeep;
+}
+
+// A packet's header is the class and the kind (1 byte), the subject (8), the call's id (8), and then the
+// body.
 struct Envelope {
   static constexpr std::size_t kSize = 17;
 
   Kind kind;
   std::uint64_t subject = 0;  // the message's type, a failure's Code, or the seconds that a call has waited
   std::uint64_t call = 0;
+  TrafficClass traffic_class = TrafficClass::solve;
 
   std::string encode(std::size_t body_size) const {
-    std::string header(kSize + body_size, char(kind));
+    const auto code = std::ranges::find(kClassOfCode, traffic_class) - kClassOfCode.begin();
+    std::string header(kSize + body_size, char(code << 4 | char(kind)));
     auto* bytes = reinterpret_cast<unsigned char*>(header.data());
     boost::endian::store_little_u64(bytes + 1, subject);
     boost::endian::store_little_u64(bytes + 9, call);
@@ -53,8 +70,10 @@ struct Envelope {
   static std::optional<Envelope> of(const Packet& packet) {
     if (packet.header.size() < kSize) return std::nullopt;
     const auto* bytes = reinterpret_cast<const unsigned char*>(packet.header.data());
-    return Envelope{Kind(bytes[0]), boost::endian::load_little_u64(bytes + 1),
-                    boost::endian::load_little_u64(bytes + 9)};
+    const std::size_t code = bytes[0] >> 4;
+    return Envelope{Kind(bytes[0] & 15), boost::endian::load_little_u64(bytes + 1),
+                    boost::endian::load_little_u64(bytes + 9),
+                    code < kClassOfCode.size() ? kClassOfCode[code] : TrafficClass::solve};
   }
 };
 
@@ -140,9 +159,10 @@ struct Rpc::State {
     if (network) network->send(to, std::move(packet), priority);
   }
 
-  void send_by_size(const Address& to, Packet packet, Priority if_large = Priority::bulk) {
-    const bool small = size_of(packet) <= kLargestUrgent;
-    send(to, std::move(packet), small ? Priority::urgent : if_large);
+  void send_by_size(const Address& to, Packet packet, TrafficClass traffic_class = TrafficClass::solve) {
+    const bool small = size_of(packet) <= kLargestUrgent &&
+                       (!yields(traffic_class) || packet.payload.size() <= kLargestUrgentPayload);
+    send(to, std::move(packet), small ? Priority::urgent : priority_of(traffic_class));
   }
 
   void receive(const Address& from, Packet packet) {
@@ -190,11 +210,12 @@ struct Rpc::State {
     State& state;
     const Address caller;
     const std::uint64_t call;
+    const TrafficClass traffic_class;
     bool paid = false;
 
     void pay(Packet packet) {
       paid = true;
-      state.send_by_size(caller, std::move(packet));
+      state.send_by_size(caller, std::move(packet), traffic_class);
     }
     void refuse(const Error& error) { pay(failure_packet(call, error)); }
     void refuse_as(std::string_view excuse) {
@@ -206,7 +227,8 @@ struct Rpc::State {
   };
 
   void accept(const Address& from, const Envelope& envelope, Packet request) {
-    const std::shared_ptr<PendingReply> pending_reply(new PendingReply{*this, from, envelope.call});
+    const std::shared_ptr<PendingReply> pending_reply(
+        new PendingReply{*this, from, envelope.call, envelope.traffic_class});
     const auto found = services.find(envelope.subject);
     if (found == services.end()) return pending_reply->refuse_as(kNotServed);
     Service& service = *found->second;
@@ -215,6 +237,7 @@ struct Rpc::State {
       return pending_reply->refuse_as("is overloaded");
     }
     service.handlers.spawn([&service, pending_reply, request = std::move(request)]() mutable {
+      const InClass of_caller(pending_reply->traffic_class);
       try {
         With<std::string> reply = service.server(body_of(request), std::move(request.payload));
         pending_reply->pay(
@@ -273,13 +296,14 @@ Rpc::Registration Rpc::on_loss(std::function<void(const Address& peer)> handler)
 }
 
 Result<Buffer> Rpc::exchange(const Address& to, TypeId type, const AnyMessage& request, Buffer payload,
-                             Seconds timeout, Priority if_large, AnyMessage& reply) {
+                             Seconds timeout, AnyMessage& reply) {
   throw_if_cancelled();
   const std::uint64_t id = state_->next_call++;
   State::Call call{to};
   state_->calls.emplace(id, &call);
   const Registration listed = when_dropped(state_, [state = state_.get(), id] { state->calls.erase(id); });
-  state_->send_by_size(to, {Envelope{Kind::request, type, id}.around(request), std::move(payload)}, if_large);
+  const Envelope envelope{Kind::request, type, id, traffic_class()};
+  state_->send_by_size(to, {envelope.around(request), std::move(payload)}, envelope.traffic_class);
 
   const auto settled = [&] { return call.outcome.has_value(); };
   for (Seconds waited{0}; !call.settled.wait_for(std::min(timeout - waited, kRemindAfter), settled);) {
@@ -296,6 +320,7 @@ Result<Buffer> Rpc::exchange(const Address& to, TypeId type, const AnyMessage& r
 
 void Rpc::send_one_way(const Address& to, TypeId type, const AnyMessage& message, Buffer payload,
                        Priority priority) {
+  if (priority == Priority::bulk) priority = priority_of(traffic_class());
   state_->send(to, {Envelope{Kind::one_way, type}.around(message), std::move(payload)}, priority);
 }
 

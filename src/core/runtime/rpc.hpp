@@ -43,14 +43,15 @@ class Rpc {
   [[nodiscard]] Registration serve(std::function<With<Reply>(const Request&, Buffer payload)> handler);
 
   // Fails with unavailable when `timeout` runs out, or when the network reports a loss at either end; the
-  // handler may or may not have run. A reply over 64 KiB travels as bulk, and such a request `if_large`.
+  // handler may or may not have run. It runs in the caller's TrafficClass. Small requests and replies are
+  // urgent, and the others travel in that class.
   template <class Reply, class Request>
-  Result<With<Reply>> call(const Address& to, const Request& request, Seconds timeout, Buffer payload = {},
-                           Priority if_large = Priority::bulk);
+  Result<With<Reply>> call(const Address& to, const Request& request, Seconds timeout, Buffer payload = {});
 
   // The handler runs on the loop, outside any fiber. Messages may be lost. A type may have many listeners.
   template <class Message>
   [[nodiscard]] Registration listen(std::function<void(const Address& from, const Message&, Buffer)> handler);
+  // Bulk travels in the caller's TrafficClass.
   template <class Message>
   void tell(const Address& to, const Message& message, Buffer payload, Priority priority);
 
@@ -70,7 +71,7 @@ class Rpc {
   Registration add_server(TypeId type, Server server);
   Registration add_listener(TypeId type, Listener listener);
   Result<Buffer> exchange(const Address& to, TypeId type, const AnyMessage& request, Buffer payload,
-                          Seconds timeout, Priority if_large, AnyMessage& reply);
+                          Seconds timeout, AnyMessage& reply);
   void send_one_way(const Address& to, TypeId type, const AnyMessage& message, Buffer payload,
                     Priority priority);
 
@@ -91,11 +92,9 @@ Rpc::Registration Rpc::serve(std::function<With<Reply>(const Request&, Buffer pa
 }
 
 template <class Reply, class Request>
-Result<With<Reply>> Rpc::call(const Address& to, const Request& request, Seconds timeout, Buffer payload,
-                              Priority if_large) {
+Result<With<Reply>> Rpc::call(const Address& to, const Request& request, Seconds timeout, Buffer payload) {
   Reply reply;
-  Result<Buffer> outcome =
-      exchange(to, message_kind<Request>(), request, std::move(payload), timeout, if_large, reply);
+  Result<Buffer> outcome = exchange(to, message_kind<Request>(), request, std::move(payload), timeout, reply);
   if (!outcome) return outcome.error();
   return With<Reply>{std::move(reply), std::move(outcome).value()};
 }

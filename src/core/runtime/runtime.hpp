@@ -47,7 +47,7 @@ class Runtime {
   virtual Timer after(Seconds delay, Callback callback) = 0;
   virtual void cancel(Timer timer) = 0;
 
-  // Runs `work` on one of the lane's threads, then `done` on the loop.
+  // Runs `work` on one of the lane's threads, then `done` on the loop. It is in the caller's TrafficClass.
   virtual void offload(Lane lane, Callback work, Callback done) = 0;
 
   // If set, it is given every line that this node's fibers write to a JobLog. The level is spdlog's.

@@ -23,10 +23,9 @@ class Flow;
 // that is paused or dead holds up only its own flow.
 class Link {
  public:
-  explicit Link(Window::Manner manner = Window::Manner::shares) : window_(manner) {}
-  // Its window yields, and is at its least while `is_held_back`, which any flow's thread may ask.
-  explicit Link(std::function<bool()> is_held_back)
-      : is_held_back_(std::move(is_held_back)), window_(Window::Manner::yields) {}
+  // Its window is kept small while `is_held_back`, which any flow's thread may ask.
+  explicit Link(Window::Manner manner = Window::Manner::shares, std::function<bool()> is_held_back = {})
+      : is_held_back_(std::move(is_held_back)), window_(manner) {}
 
   bool is_fast();
 
@@ -34,7 +33,9 @@ class Link {
   friend class Flow;
 
   void poll(Instant now);
-  Bytes window() const { return is_held_back_ && is_held_back_() ? window_.least() : window_.size(); }
+  Bytes window() const {
+    return is_held_back_ && is_held_back_() ? window_.size_held_back() : window_.size();
+  }
   bool has_room(Instant now) const;
 
   const std::function<bool()> is_held_back_;

@@ -41,8 +41,13 @@ Bytes alpha_for(double bytes_per_s) {
 
 Seconds Window::target() const {
   const Seconds distance = distance_.believed();
-  if (manner_ == Manner::yields) return std::min(kYieldingStretch * distance + kYieldingQueue, kMostTarget);
+  if (yields()) return std::min(kYieldingStretch * distance + kYieldingQueue, kMostTarget);
   return shared_target();
+}
+
+Bytes Window::size_held_back() const {
+  const Seconds distance = std::min(distance_.believed(), kMostTarget);
+  return std::max(least(), std::min(size(), Bytes(32 * double(alpha()) * distance.count())));
 }
 
 Seconds Window::shared_target() const {
@@ -52,14 +57,13 @@ Seconds Window::shared_target() const {
 
 // That is, a longer one than it would if it knew the true distance.
 bool Window::may_keep_a_queue() const {
-  return manner_ == Manner::yields ? distance_.believed() > kNear : target() > kLeastTarget;
+  return yields() ? distance_.believed() > kNear : target() > kLeastTarget;
 }
 
 // By a route that has grown longer. One that yields is meant to be starved by others' queues.
 bool Window::may_be_starved() const {
   const Seconds recent = distance_.shortest_of_late();
-  return manner_ != Manner::yields && recent > 1.1 * target() &&
-         (recent < kMostTarget || manner_ == Manner::reaches);
+  return !yields() && recent > 1.1 * target() && (recent < kMostTarget || manner_ == Manner::reaches);
 }
 
 // The target, but for a moment of each period: until its own queue has gone, or a crowd's has shrunk.

@@ -20,12 +20,12 @@ namespace farsolve::net::pacing {
 // slightly longer T and an α that grows with the speed, bounds the first.
 //
 // A window that yields aims just above the empty link's round trip. So it adds little to anybody's, and
-// shrinks to α while others keep a queue.
+// shrinks to α while others keep a queue. One that trails does the same with half the α.
 //
 // A client's window shares, and reaches any distance: with a T below the round trip it would shrink to α.
 class Window {
  public:
-  enum class Manner { shares, yields, reaches };
+  enum class Manner { shares, yields, trails, reaches };
 
   static constexpr Bytes kLeast = 256 * kKiB;  // α
   static constexpr Bytes kIdle = 2 * kLeast;   // what a larger one shrinks to while it is not used
@@ -42,6 +42,8 @@ class Window {
 
   Bytes least() const { return std::min(alpha(), Bytes(size_)); }
   Bytes size() const { return Bytes(size_ * in_use_); }
+  // While the cores are wanted for other work: enough for 32 α a second, whatever the distance.
+  Bytes size_held_back() const;
   Seconds target() const;
 
   void note_round_trip(Seconds round_trip) { distance_.note_at_most(round_trip); }
@@ -53,7 +55,8 @@ class Window {
   void advance(Instant now);
 
  private:
-  Bytes alpha() const { return manner_ == Manner::yields ? kLeast / 2 : kLeast; }
+  bool yields() const { return manner_ == Manner::yields || manner_ == Manner::trails; }
+  Bytes alpha() const { return manner_ == Manner::trails ? kLeast / 4 : yields() ? kLeast / 2 : kLeast; }
   Seconds shared_target() const;
   bool may_keep_a_queue() const;
   bool may_be_starved() const;

@@ -108,7 +108,7 @@ void Router::transmit(const Address& to, Peer& peer, Waybill waybill, Packet pac
     waybill.set_process(process_);
     waybill.set_received_stream(peer.in.front().id);
     for (const Arrivals& arrivals : peer.in.front().arrivals) waybill.add_received(arrivals.in_a_row);
-    if (Priority(waybill.priority()) != Priority::background) peer.owed = 0;
+    if (Priority(waybill.priority()) <= Priority::bulk) peer.owed = 0;
   }
   if (!peer.via.empty()) waybill.set_destination(to);
   send_directly(peer.via.empty() ? to : peer.via, waybill, std::move(packet));

@@ -9,7 +9,7 @@
 // The numbering that lets a packet be sent again by another way, and still arrive at most once.
 namespace farsolve::net {
 
-inline constexpr std::size_t kPriorities = 3;
+inline constexpr std::size_t kPriorities = 4;
 
 inline Bytes weight_of(const Packet& packet) {
   constexpr Bytes kOverhead = 256;

@@ -9,6 +9,7 @@
 #include "core/digest_lanes.hpp"
 #include "core/probe.hpp"
 #include "matrix/manifest/codec.hpp"
+#include "node/ingest/upload_class.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/pieces/homes.hpp"
@@ -108,6 +109,7 @@ void Uploads::check_matrix_part(Part& part) {
   check_shape(part.shape).value();
   const MatrixParts parts = part.shape.parts();
   check_index(part.index, parts.count());
+  const InClass in_class(class_of_upload(parts));
   check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n);
 }
 
@@ -201,6 +203,7 @@ void Uploads::note_refused(const RunOfJob& of, const pb::Share& share) {
 
 store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& part,
                                              const std::string& home_site) {
+  const InClass in_class(class_of_upload(to.upload.parts, to.job));
   const std::vector<Member> workers = takers(members_);
   greeter_.note_part(workers, members_.self().name, to.upload.parts.n * to.upload.parts.row_size());
   auto home = std::ranges::find(workers, part.home, &Member::name);

@@ -15,6 +15,7 @@ namespace {
 // Three of the largest blocks. A put waits for the slowest of many workers, so fewer leave the link idle.
 // More only queue up in the network, where they delay the pings.
 constexpr Bytes kMemoryInFlight = 176 * kMiB;
+constexpr Bytes kMemoryForSolves = 16 * kMiB;  // more
 // Of uploaded bytes, while memory is short: one of the largest blocks.
 constexpr Bytes kUploadedIfShort = 16 * kMiB;
 // A block in flight takes about this many times its size here and on its receivers, or more in a fat code...
@@ -68,7 +69,8 @@ class Delivery {
       if (changed_.wait_for(kGlance, [&] { return is_protected(); })) return outcome();
       if (watch_transfers() || feasible) hopeful_at = now();
       // A pause is not a death, and the directory needs a moment to list a real one.
-      if (now() - hopeful_at > peers_.failure_timeout() || now() - start > kLongestSpread) return failure();
+      if (now() - hopeful_at > peers_.failure_timeout() || now() - start > patience(kLongestSpread))
+        return failure();
       if (!feasible) cluster_map_ = peers_.confirmed_cluster_map();
     }
   }
@@ -273,7 +275,8 @@ class Delivery {
     request.set_frees_room(request.may_free_nothing() || block_.precedence == Precedence::frees_room);
     for (Seconds pause = kGlance; pause < kWriteTimeout; pause *= 1.5) {
       const Buffer bytes = request.neighbour().empty() ? transfer.loaded.bytes : Buffer();
-      const auto reply = peers_.call<pb::StoreWritten>(transfer.worker, request, kWriteTimeout, bytes);
+      const auto reply =
+          peers_.call<pb::StoreWritten>(transfer.worker, request, patience(kWriteTimeout), bytes);
       if (!reply) return reply.error();
       if (reply->message.needs_bytes()) {
         probe("store.neighbour_did_not_deliver");
@@ -326,7 +329,7 @@ class Delivery {
 BlockWriter::BlockWriter(Runtime& runtime, Peers& peers, Fetcher& fetcher)
     : peers_(peers),
       fetcher_(fetcher),
-      memory_(kMemoryInFlight),
+      memory_(kMemoryInFlight, kMemoryForSolves),
       uploads_if_short_(kUploadedIfShort),
       scope_(runtime) {}
 
@@ -368,7 +371,8 @@ Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
   const auto outcome =
       underway->delivery.emplace(peers_, fetcher_, std::move(block_write), leave_free).protect();
   if (outcome) {
-    scope_.spawn([underway]() mutable {
+    scope_.spawn([underway, its_class = traffic_class()]() mutable {
+      const InClass in_class(its_class);
       const auto last_owner = std::move(underway);
       last_owner->delivery->wait_for_stragglers();
     });

@@ -187,7 +187,7 @@ Result<LoadedPiece> Fetcher::read_from(const BlockId& id, const Source& source) 
   request.set_needed(source.shape.needed);
   request.set_number(source.shape.number);
   const Instant start = now();
-  const auto reply = peers_.call<pb::StorePiece>(source.worker, request, kReadTimeout);
+  const auto reply = peers_.call<pb::StorePiece>(source.worker, request, patience(kReadTimeout));
   if (!reply) return reply.error();
   peers_.note_transfer(now() - start);
   const LoadedPiece loaded{from_message(reply->message), reply->payload};

@@ -39,7 +39,7 @@ class Fetcher {
 
   Peers& peers_;
   LocalStore& local_store_;
-  Semaphore rebuilds_{2};
+  Semaphore rebuilds_{2, 1};
 };
 
 }  // namespace farsolve::store

@@ -17,6 +17,7 @@ namespace {
 constexpr Bytes kMostWaitingForDisk = 128 * kMiB;
 // For input, while memory is short. Its senders may have memory to spare.
 constexpr Bytes kMostWaitingIfShort = 48 * kMiB;
+constexpr Bytes kMoreForSolves = 32 * kMiB;
 constexpr Seconds kReadIsShared{1};
 
 }  // namespace
@@ -99,7 +100,7 @@ pb::StoreWritten LocalStoreService::write(const pb::StoreWriteFragments& request
 }
 
 bool LocalStoreService::is_busy(Bytes most_waiting) const {
-  if (waiting_for_disk_ < most_waiting) return false;
+  if (waiting_for_disk_ < most_waiting + (yields(traffic_class()) ? 0 : kMoreForSolves)) return false;
   probe("store.too_busy_to_write");
   return true;
 }

@@ -34,7 +34,7 @@ class LocalStoreService {
   std::multimap<BlockId, Buffer> arriving_;  // whole copies, until they are on the disk
   Signal arrived_;
   Bytes waiting_for_disk_ = 0;
-  Semaphore reads_{4};
+  Semaphore reads_{4, 2};
   // Every worker asks for a blob at the same moment, and their replies queue up here. They share its bytes.
   std::optional<LoadedPiece> last_read_;
   Instant last_read_at_{};

@@ -22,7 +22,7 @@ constexpr Seconds kOrderTimeout{300}, kWriteTimeout{60};
 }  // namespace
 
 ParitySender::ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store)
-    : peers_(peers), local_store_(local_store), in_flight_(kMostInFlight) {
+    : peers_(peers), local_store_(local_store), in_flight_(kMostInFlight, kMostInFlight / 4) {
   service_ = serve<pb::StoreSendParity>(rpc, [this](const auto& order) { return send(order); });
 }
 
@@ -44,7 +44,7 @@ void ParitySender::order(const std::vector<BlockId>& blocks, const Inventory& in
     holders.spawn([&, &orders = orders, holder = inventory.cluster_map->find(name)] {
       std::ignore = for_each_index(std::ssize(orders), kBatchesAtOnce, [&](Index i) {
         const Bytes sent =
-            peers_.call_until_lost<pb::StoreSent>(*holder, orders[i], kOrderTimeout)->wan_bytes();
+            peers_.call_until_lost<pb::StoreSent>(*holder, orders[i], patience(kOrderTimeout))->wan_bytes();
         wan_bytes += sent;
       });
     });
@@ -147,8 +147,8 @@ std::vector<ParitySender::FragmentBatch> ParitySender::encode_for(std::span<cons
 
 void ParitySender::deliver(const Member& worker, const FragmentBatch& fragment_batch) {
   for (Seconds pause = kGlance; pause < kWriteTimeout; pause *= 1.5) {
-    const auto reply = peers_.call_until_lost<pb::StoreWritten>(worker, fragment_batch.request, kWriteTimeout,
-                                                                fragment_batch.bytes);
+    const auto reply = peers_.call_until_lost<pb::StoreWritten>(
+        worker, fragment_batch.request, patience(kWriteTimeout), fragment_batch.bytes);
     if (!reply || !reply->busy()) return;
     sleep_for(pause);
   }

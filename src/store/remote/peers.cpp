@@ -107,10 +107,10 @@ void Peers::note_slow(const Member& worker) {
 }
 
 void Peers::note_transfer(Seconds duration) {
-  usual_transfer_ += kWeightOfLatest * (duration - usual_transfer_);
+  usual_transfer_[yields(traffic_class())] += kWeightOfLatest * (duration - usual_transfer());
 }
 
-Seconds Peers::slow_after() const { return kLeastSlow + 4 * usual_transfer_; }
+Seconds Peers::slow_after() const { return kLeastSlow + 4 * usual_transfer(); }
 
 void Peers::note_heard(const std::string& name) {
   Contact& contact = contacts_[name];

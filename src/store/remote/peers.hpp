@@ -42,13 +42,13 @@ class Peers {
   bool is_slow(const Member& worker) const;
   void note_slow(const Member& worker);
   void note_transfer(Seconds duration);
-  Seconds usual_transfer() const { return usual_transfer_; }
+  Seconds usual_transfer() const { return usual_transfer_[yields(traffic_class())]; }
   Seconds slow_after() const;
 
   template <class Reply, class Request>
-  Result<With<Reply>> call(const Member& worker, const Request& request, Seconds timeout, Buffer payload = {},
-                           Priority priority = Priority::bulk) {
-    auto reply = rpc_.call<Reply>(worker.address, request, timeout, std::move(payload), priority);
+  Result<With<Reply>> call(const Member& worker, const Request& request, Seconds timeout,
+                           Buffer payload = {}) {
+    auto reply = rpc_.call<Reply>(worker.address, request, timeout, std::move(payload));
     if (reply) note_heard(worker.name);
     if (reply && !is_sound(reply->message))
       return error(Code::corrupt, "{} sent a malformed reply", worker.name);
@@ -58,11 +58,10 @@ class Peers {
   // A call that may take long, but ends soon after the worker falls silent.
   template <class Reply, class Request>
   Result<Reply> call_while_heard(const Member& worker, const Request& request, Seconds timeout,
-                                 Buffer payload = {}, Seconds grace = {},
-                                 Priority priority = Priority::bulk) {
+                                 Buffer payload = {}, Seconds grace = {}) {
     Reply reply;
     const Status outcome =
-        race({[&] { reply = call<Reply>(worker, request, timeout, payload, priority).value().message; },
+        race({[&] { reply = call<Reply>(worker, request, timeout, payload).value().message; },
               [&] { fail_once_silent(worker, grace); }});
     if (!outcome) return outcome.error();
     return reply;
@@ -70,8 +69,8 @@ class Peers {
   // The same, but it sits out a pause.
   template <class Reply, class Request>
   Result<Reply> call_until_lost(const Member& worker, const Request& request, Seconds timeout,
-                                Buffer payload = {}, Priority priority = Priority::bulk) {
-    return call_while_heard<Reply>(worker, request, timeout, std::move(payload), failure_timeout_, priority);
+                                Buffer payload = {}) {
+    return call_while_heard<Reply>(worker, request, timeout, std::move(payload), failure_timeout_);
   }
 
   enum class Wait {
@@ -126,7 +125,7 @@ class Peers {
   mutable Index workers_ = 0;  // in the latest cluster map
   bool heard_from_voters_ = false;
   std::map<std::string, Contact> contacts_;
-  Seconds usual_transfer_{0};
+  std::array<Seconds, 2> usual_transfer_{};  // of the classes that do not yield, and of those that do
   Seconds usual_ping_{0};
   Signal pinged_;
   Scope scope_;

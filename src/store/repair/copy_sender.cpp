@@ -202,8 +202,8 @@ CopySender::Outcome CopySender::send_to(const Member& worker, const BlockId& id,
       if (const auto shorter = compact(copy.bytes.view())) copy.bytes = *shorter, request.set_compact(true);
     });
   }
-  const Priority priority = offer.needed() ? Priority::bulk : Priority::background;
-  if (peers_.call_until_lost<pb::StoreWritten>(worker, request, kWriteTimeout, copy.bytes, priority)->busy())
+  const InClass in_class(offer.needed() ? TrafficClass::solve : TrafficClass::upload);
+  if (peers_.call_until_lost<pb::StoreWritten>(worker, request, kWriteTimeout, copy.bytes)->busy())
     return Outcome::later;
   probe("store.second_copy_sent");
   return Outcome::done;

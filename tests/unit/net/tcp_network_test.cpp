@@ -119,7 +119,7 @@ TEST_F(TcpNetwork, WithManyThreadsASendersSuddenEndIsALoss) {
     const TcpOptions options{.threads = 3};
     for (int round = 0; round < 10; ++round) {
       Endpoint stays(loop, options), goes(loop, options);
-      for (const Priority priority : {Priority::bulk, Priority::background})
+      for (const Priority priority : {Priority::bulk, Priority::upload})
         goes.network->send(stays.address, {"whole", filled(kMiB, 'w')}, priority);
       stays.await_packets(2);
       goes.send(stays.address, "again", filled(kMiB, 'a'));

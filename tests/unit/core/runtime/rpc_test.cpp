@@ -105,6 +105,54 @@ TEST_F(RpcTest, ACallFailsWhenOnlyTheServerKnowsThatItsReplyWasLost) {
   world.run([&] { EXPECT_TRUE(call(90)) << "an earlier loss is nothing to a later call"; });
 }
 
+TEST_F(RpcTest, AHandlerRunsInItsCallersClass) {
+  serve([](Index) { return Index(traffic_class()); });
+  world.run([&] {
+    EXPECT_EQ(call(0)->message.value(), Index(TrafficClass::solve));
+    for (const TrafficClass one : {TrafficClass::control, TrafficClass::upload, TrafficClass::upkeep}) {
+      const InClass in_class(one);
+      EXPECT_EQ(call(0)->message.value(), Index(one));
+    }
+  });
+}
+
+struct NotesPriorities final : Network {
+  NotesPriorities(Network& real, std::vector<Priority>& noted) : real(real), noted(noted) {}
+  const Address& address() const override { return real.address(); }
+  void attach(Receiver to) override { real.attach(to); }
+  void send(const Address& to, Packet packet, Priority priority) override {
+    noted.push_back(priority), real.send(to, std::move(packet), priority);
+  }
+
+  Network& real;
+  std::vector<Priority>& noted;
+};
+
+TEST_F(RpcTest, DataTravelsInItsClassBothWaysButAQuestionIsAlwaysUrgent) {
+  std::vector<Priority> noted;
+  client.spawn([&] {
+    NotesPriorities network(client.network(), noted);
+    Rpc rpc(client.runtime(), network);
+    const auto service = rpc.serve<Number, Number>([](const Number&, Buffer payload) {
+      return With<Number>{{}, payload};
+    });
+    const auto travels_as = [&](TrafficClass one, Bytes size, Priority priority) {
+      const InClass in_class(one);
+      noted.clear();
+      rpc.call<Number>("client", number(0), kTimeout, Buffer::copy_of(std::string(size, 'x'))).value();
+      EXPECT_THAT(noted, ElementsAre(priority, priority)) << int(one) << " " << size;
+    };
+    travels_as(TrafficClass::control, kMiB, Priority::urgent);
+    travels_as(TrafficClass::solve, 32 * kKiB, Priority::urgent);
+    travels_as(TrafficClass::solve, kMiB, Priority::bulk);
+    travels_as(TrafficClass::upload, 32 * kKiB, Priority::upload);
+    travels_as(TrafficClass::upkeep, 0, Priority::urgent);
+    travels_as(TrafficClass::upkeep, 32 * kKiB, Priority::upkeep);
+  });
+  world.run([] { sleep_for(Seconds(1)); });
+  EXPECT_THAT(noted, ElementsAre(Priority::upkeep, Priority::upkeep));
+}
+
 TEST_F(RpcTest, ACancelledCallReturnsAtOnceAndItsReplyIsIgnored) {
   serve([](Index value) { return sleep_for(Seconds(5)), value; });
   world.run([&] { race({[&] { call(1).value(); }, [] { sleep_for(Seconds(1)); }}).value(); }, Seconds(2));

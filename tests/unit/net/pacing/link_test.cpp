@@ -57,7 +57,7 @@ class Bottleneck {
 
   Process& add_background(
       Index connections, std::function<bool()> is_held_back = [] { return false; }) {
-    const auto link = std::make_shared<Link>(is_held_back);
+    const auto link = std::make_shared<Link>(Window::Manner::yields, is_held_back);
     processes_.emplace_back();
     for (Index c = 0; c < connections; ++c) processes_.back().peers.emplace_back(link, round_trip + wait());
     return processes_.back();
@@ -227,7 +227,7 @@ TEST(Pacing, BackgroundTrafficMakesWayForBulkAndForKernelsButNeverStops) {
   Bottleneck link(1000, Seconds(0.04));
   bool is_computing = true;
   link.add_background(8, [&] { return is_computing; });
-  EXPECT_NEAR(link.run(2).use, 0.025, 0.01);
+  EXPECT_NEAR(link.run(2).use, 0.034, 0.01);
   is_computing = false;
   link.run(1);
   EXPECT_GT(link.run(1).use, 0.95);
