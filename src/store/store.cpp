@@ -152,7 +152,8 @@ bool Store::has_whole_copy(const BlockId& id) const { return parts_->local_store
 bool Store::has_other_version(const BlockId& id) const {
   std::optional key = LocalStore::Key{id.index};
   while ((key = parts_->local_store.key_after(id.bucket, key)) && key->index == id.index) {
-    if (content_of(key->digest) != content_of(id.digest)) return true;
+    if (key->digest.size() == id.digest.size() && content_of(key->digest) != content_of(id.digest))
+      return true;
   }
   return false;
 }

@@ -9,7 +9,6 @@
 #include <nlohmann/json.hpp>
 
 #include "core/probe.hpp"
-#include "tests/simulation/random_codec.hpp"
 #include "tests/simulation/run.hpp"
 
 namespace farsolve::simulation {
@@ -27,8 +26,6 @@ Index usable_cores() {
 
 [[noreturn]] void play(const Campaign& campaign, const Child& child) {
   if (!campaign.with_log) dup2(fileno(child.output), STDERR_FILENO);
-  const RandomCodec codec;
-  const auto in_use = campaign.with_codec ? matrix::use_codec(codec) : nullptr;
   // Nothing may unwind into the parent's test.
   const auto trace = [&]() noexcept {
     return run(campaign.draw(child.seed, campaign.workers), campaign.with_log);

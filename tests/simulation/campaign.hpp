@@ -26,7 +26,6 @@ struct Campaign {
   Seed last = 1;
   Index workers = 0;  // zero lets each seed choose
   bool with_log = false;
-  bool with_codec = false;  // parts are stored in forms of random sizes
   Scenario (*draw)(Seed, Index workers) = Scenario::draw;
 };
 

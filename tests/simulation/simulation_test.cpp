@@ -152,7 +152,6 @@ Campaign chosen_campaign(Seed usual_seeds = kUsualSeeds) {
     campaign.last = campaign.with_log ? campaign.first : std::strtoull(rest + 1, nullptr, 10);
   }
   if (const char* workers = std::getenv("FARSOLVE_WORKERS")) campaign.workers = std::atoll(workers);
-  campaign.with_codec = std::getenv("FARSOLVE_RANDOM_CODEC") != nullptr;
   return campaign;
 }
 
@@ -406,24 +405,6 @@ TEST(Simulation, KeepsEveryPromiseWhileDisksReturnErrors) {
   if (findings.traces.size() < kFailingDiskSeeds || campaign.workers != 0) return;
   for (const char* path : {"disk.found_dead", "fault.disk_errors", "fault.disk_errors_for_good"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
-}
-
-// FARSOLVE_RANDOM_CODEC=1 does this to every campaign.
-TEST(Simulation, KeepsEveryPromiseWhateverFormThePartsAreStoredIn) {
-  constexpr Seed kSeeds = 16;
-  std::set<std::string> paths;
-  for (const auto draw :
-       {Scenario::draw, Scenario::draw_one_copy, Scenario::draw_shares, Scenario::draw_patches}) {
-    Campaign campaign = chosen_campaign(kSeeds);
-    campaign.draw = draw, campaign.with_codec = true;
-    const Campaign::Findings findings = campaign.run();
-    EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
-    if (findings.traces.size() < kSeeds || campaign.workers != 0) return;
-    for (const auto& [name, path] : findings.paths) paths.insert(name);
-  }
-  for (const char* path : {"matrix.part_coded", "node.input_sent_again"})
-    EXPECT_TRUE(paths.contains(path)) << path << " never ran";
-  EXPECT_FALSE(paths.contains("matrix.coding_rejected"));
 }
 
 TEST(Simulation, KeepsEveryPromiseOnBadLinks) {

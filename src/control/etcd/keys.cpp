@@ -3,6 +3,9 @@
 #include <google/protobuf/message.h>
 
 #include "control/etcd/value_checksum.hpp"
+#include "core/api/least_format.hpp"
+#include "farsolve/control.pb.h"
+#include "farsolve/matrix.pb.h"
 
 namespace farsolve::control {
 namespace {
@@ -35,12 +38,18 @@ Error unreadable(const Entry& entry) {
   return error(Code::corrupt, "The entry {} in etcd cannot be read.", entry.key);
 }
 
+Index least_format_of(const google::protobuf::Message& message) {
+  if (const auto* record = dynamic_cast<const pb::JobRecord*>(&message)) return least_format(record->job());
+  if (const auto* matrix = dynamic_cast<const pb::Matrix*>(&message)) return least_format(matrix->stored());
+  return kPlainFormat;
+}
+
 }  // namespace
 
 std::string encode(const google::protobuf::Message& message, Index format) {
   const std::string bytes = message.SerializeAsString();
   const std::unique_ptr<google::protobuf::Message> copy(message.New());
-  if (parse_bounded(bytes, *copy)) return with_checksum(bytes, format);
+  if (parse_bounded(bytes, *copy)) return with_checksum(bytes, std::max(format, least_format_of(message)));
   throw Failure(error(Code::invalid, "numbers must be at most {}, and text must be UTF-8", kLargestNumber));
 }
 

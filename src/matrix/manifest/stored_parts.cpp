@@ -26,26 +26,24 @@ std::optional<StoredPart> StoredPart::named(const Digest& block, Bytes raw_size)
   const auto* const name = reinterpret_cast<const unsigned char*>(block.data());
   const StoredPart part{raw_digest_of(block), block, boost::endian::load_big_u32(name + kSizeAt),
                         Form(name[kFormAt])};
-  return part.form != Form::raw && part.size <= raw_size ? std::optional(part) : std::nullopt;
+  return part.form == Form::slab && part.size <= raw_size ? std::optional(part) : std::nullopt;
+}
+
+StoredPart StoredPart::slab(const Digest& sum, Bytes size, const Digest& own_digest) {
+  require(sum.size() == store::kDigestSize && size <= kMaxPartBytes, "a slab is one block");
+  Digest block = sum;
+  block.resize(kOwnDigestAt);
+  block[kFormAt] = char(Form::slab);
+  boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&block[kSizeAt]), std::uint32_t(size));
+  return {sum, block + own_digest, size, Form::slab};
 }
 
 StoredPart StoredPart::coded(const Digest& raw_digest, Form form, const Buffer& bytes) {
-  require(form != Form::raw && raw_digest.size() == store::kDigestSize && bytes.size() <= kMaxPartBytes,
-          "a coded block stands for one part");
-  Digest block = raw_digest;
-  block.resize(kOwnDigestAt);
-  block[kFormAt] = char(form);
-  boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&block[kSizeAt]),
-                               std::uint32_t(bytes.size()));
-  return {raw_digest, block + store::digest_of(bytes), bytes.size(), form};
+  require(form == Form::slab, "slabs are the only coded form");
+  return slab(raw_digest, bytes.size(), store::digest_of(bytes));
 }
 
 Digest raw_digest_of(const Digest& block) { return Digest(store::content_of(block)); }
-
-bool may_be_part(const store::Holding& holding, Bytes raw_size) {
-  const auto part = StoredPart::named(holding.id.digest, raw_size);
-  return part && (holding.holders.empty() || holding.size == part->size);
-}
 
 std::vector<store::Holding> one_form_of_each(std::vector<store::Holding> holdings) {
   std::vector<store::Holding> safest;

@@ -18,11 +18,13 @@
 namespace farsolve::matrix {
 
 // A number is never used again, since it is in the names of stored blocks.
-enum class Form : std::uint8_t { raw = 0, slab = 1, for_tests = 255 };
+enum class Form : std::uint8_t { raw = 0, slab = 1 };
 
 struct StoredPart {
   // What the name of a block says. `raw_size` is that of the part's numbers. None if no part has such a name.
   static std::optional<StoredPart> named(const Digest& block, Bytes raw_size);
+  // `sum` is the encoded Sum of its entries, and `own_digest` the SHA-256 of its bytes.
+  static StoredPart slab(const Digest& sum, Bytes size, const Digest& own_digest);
   static StoredPart coded(const Digest& raw_digest, Form form, const Buffer& bytes);
 
   Digest raw_digest;  // its content
@@ -32,9 +34,6 @@ struct StoredPart {
 };
 
 Digest raw_digest_of(const Digest& block);
-
-// Whether it can be a part of that size. A block that has lost its whole copies is of unknown size.
-bool may_be_part(const store::Holding& holding, Bytes raw_size);
 
 // Of a sorted inventory, the safest block for each index and content.
 std::vector<store::Holding> one_form_of_each(std::vector<store::Holding> holdings);

@@ -69,6 +69,8 @@ class Api {
   HttpReply create(const HttpRequest&);
   HttpReply stored_parts(const HttpRequest&);
   HttpReply put_part(const HttpRequest&);
+  HttpReply put_cut(const HttpRequest&);
+  HttpReply cut(const HttpRequest&);
   HttpReply put_model_part(const HttpRequest&);
   HttpReply pieces(const HttpRequest&);
   HttpReply assemble(const HttpRequest&);

@@ -55,6 +55,13 @@ Bytes memory_for_numbers(const HttpRequest& request, Bytes most) {
   return std::max({request.content_length, expanded, kLeastPartCost});
 }
 
+RunOfJob upload_in(const HttpRequest& request, const std::string& id) {
+  const std::string dtype =
+      parameter(request, "matrix_dtype", parameter(request, "dtype", name_of(pb::FLOAT64)));
+  return {id, shape_in_query(request, dtype).parts(), parameter(request, "run"), now(),
+          parameter(request, "rereadable") == "0"};
+}
+
 Buffer numbers_in(const HttpRequest& request, Buffer body) {
   if (const auto size = expanded_size(request))
     offload(Lane::io, [&] { body = expand(body.view(), *size).value(); });
@@ -189,7 +196,8 @@ HttpReply Api::stored_parts(const HttpRequest& request) {
     if_begun = parse_number<Index>("if_begun", part);
   std::optional<std::string> run;
   if (request.query.contains("run")) run = parameter(request, "run");
-  const StoredParts parts = worker_.uploads().stored_parts(managed_job(request), run, if_begun).value();
+  const Digest cut = request.query.contains("cut") ? parse_digest(parameter(request, "cut")) : Digest();
+  const StoredParts parts = worker_.uploads().stored_parts(managed_job(request), run, if_begun, cut).value();
   HttpReply reply;
   offload(Lane::io, [&] { reply = reply_with(parts_document(parts)); });
   reply.held_until_sent = permit;
@@ -197,7 +205,7 @@ HttpReply Api::stored_parts(const HttpRequest& request) {
 }
 
 HttpReply Api::put_part(const HttpRequest& request) {
-  const bool of_matrix = request.path[3] == "matrix";
+  const bool is_slab = request.path[3] == "slabs", of_matrix = is_slab || request.path[3] == "matrix";
   std::string dtype = parameter(request, "dtype", name_of(pb::FLOAT64));
   if (of_matrix) dtype = parameter(request, "matrix_dtype", dtype);
   Part part{.job_id = managed_job(request),
@@ -216,7 +224,11 @@ HttpReply Api::put_part(const HttpRequest& request) {
   part.bytes = numbers_in(request, part_memory_.receive(permit, request.read_body));
   if (of_matrix) {
     bool parity_deferred = false;
-    worker_.uploads().put_matrix_part(part, parameter(request, "home_site"), &parity_deferred).value();
+    const std::string home_site = parameter(request, "home_site");
+    const auto digest = [&](const char* name) { return parse_digest(parameter(request, name)); };
+    (is_slab ? worker_.uploads().put_slab(part, digest("cut"), digest("sum"), home_site, &parity_deferred)
+             : worker_.uploads().put_matrix_part(part, home_site, &parity_deferred))
+        .value();
     // Such a job is most likely low-rank. If not, there is time while it waits for its parity.
     if (!parity_deferred) worker_.solver().expect(part.shape.matrix_size());
   } else if (request.path[3] == "patch") {
@@ -225,6 +237,23 @@ HttpReply Api::put_part(const HttpRequest& request) {
     worker_.uploads().put_rhs_part(part).value();
   }
   return reply_with();
+}
+
+HttpReply Api::put_cut(const HttpRequest& request) {
+  const RunOfJob upload = upload_in(request, managed_job(request));
+  const Digest digest = parse_digest(parameter(request, "sha256"));
+  limit_body(request, kMaxPartBytes);
+  const auto permit =
+      part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
+  const Buffer body = part_memory_.receive(permit, request.read_body);
+  return reply_with(plan_document(worker_.uploads().put_cut(upload, digest, body).value()));
+}
+
+HttpReply Api::cut(const HttpRequest& request) {
+  const std::string id = managed_job(request);
+  const auto permit = result_memory_.acquire(request.caller.name, kMiB);
+  return {200, "application/octet-stream", worker_.uploads().cut_of(id, parameter(request, "run")).value(),
+          permit};
 }
 
 HttpReply Api::put_model_part(const HttpRequest& request) {
@@ -243,9 +272,7 @@ HttpReply Api::put_model_part(const HttpRequest& request) {
 
 // Takes pieces, or only their headers to say which it lacks.
 HttpReply Api::pieces(const HttpRequest& request) {
-  const RunOfJob upload{managed_job(request),
-                        shape_in_query(request, parameter(request, "dtype", name_of(pb::FLOAT64))).parts(),
-                        parameter(request, "run"), now(), parameter(request, "rereadable") == "0"};
+  const RunOfJob upload = upload_in(request, managed_job(request));
   const bool only_asks = request.path.back() == "missing";
   const auto permit = part_memory_.acquire(request.caller.name,
                                            memory_for_numbers(request, only_asks ? kMiB : kMaxPiecesBytes));
@@ -352,7 +379,7 @@ HttpReply Api::acknowledgement(const HttpRequest& request) {
   const JobView view{worker_.jobs().glance(managed_job(request)).value()};
   check_input(request, view.job);
   Json document = acknowledgement_document(view, parameter(request, "run"));
-  if (view.job.input_digest().empty() || view.job.matrix().has_patched() ||
+  if (view.job.input_digest().empty() || view.job.matrix().has_patched() || view.job.matrix().has_coding() ||
       parameter(request, "parts") != "1")
     return reply_with(document);
   // The manifest of a job that has ended is only a cache.

@@ -140,6 +140,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       shares_(rpc, members, store),
       greeter_(runtime, rpc, members),
       warmer_(runtime, store, members),
+      cut_relay_(runtime, rpc, members, store),
       touch_interval_(touch_interval(settings)),
       scope_(runtime),
       assembler_(runtime, rpc, disk, members, table, store, digests_,
@@ -249,6 +250,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     plan.job = reopen_if_input_is_missing(table_, store_, members_, settings_, plan.job);
     refuse_if_spent(plan.job);  // that is a later reading
     if (!sender.admit_only) plan.upload = upload_for(plan.job, sender.run).value();
+    plan.takes_slabs = !sender.model && matrix_of.empty() && takes_slabs(plan.job, plan.upload);
     plan.resumed = earlier && upload_for(earlier.value(), sender.run);
     if (sender.model) plan.missing_model_parts = missing_model_parts(plan.job);
     const MatrixParts parts{shape.n, matrix_of.empty() ? shape.matrix_dtype : plan.job.matrix().dtype()};

@@ -8,7 +8,7 @@
 #include "core/api/run.hpp"
 #include "core/digest_lanes.hpp"
 #include "core/probe.hpp"
-#include "matrix/manifest/codec.hpp"
+#include "matrix/manifest/stored_parts.hpp"
 #include "node/ingest/upload_class.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
@@ -34,11 +34,6 @@ constexpr Seconds kRemembered{60};
 // How many workers may be asked about one upload's progress in a second.
 constexpr double kArrivalQuestionsPerSecond = 256;
 
-void check_index(Index part, Index count) {
-  if (part >= 0 && part < count) return;
-  throw Failure(error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part, count - 1));
-}
-
 void check_scales_in(const Part& part) {
   const Shape& shape = part.shape;
   const Index first =
@@ -56,6 +51,7 @@ store::Pin pin_for(const pb::Job& job) {
 
 // A committed job's matrix may be another job's.
 std::string bucket_of(const pb::Job& job, const std::string& kind, std::uint64_t upload) {
+  if (kind == "cut") return bucket_of(job, "matrix", upload);
   if (kind == "patch") return patch_bucket(job.matrix(), patch_number(job.id(), upload));
   if (job.input_digest().empty()) return bucket_name(kind, job.id(), upload);
   return kind == "matrix" ? job.matrix().bucket() : job.rhs().bucket();
@@ -72,28 +68,32 @@ bool has_two_versions_of_a_part(store::Store& store, const std::string& bucket) 
   return std::ranges::adjacent_find(sorted, {}, part_of) != sorted.end();
 }
 
-matrix::PartToStore form_to_store(const std::string& kind, const MatrixParts& parts, const Part& part) {
-  if (kind != "matrix") return {{part.digest, part.digest, part.bytes.size()}, part.bytes};
-  return matrix::encode_part({parts.first_row(part.index), parts.rows(part.index), parts.n, parts.dtype},
-                             part.digest, part.bytes);
-}
-
 }  // namespace
 
-// `first` is the number of the part's first entry, in an array of `cols` columns. The checksum is made before
-// the digest, so a bit that flips in memory at any moment fails one of them.
-void Uploads::check_part(Part& part, Bytes expected_size, std::string_view array, Index cols, Index first) {
-  if (part.bytes.size() != expected_size) {
-    throw Failure(error(Code::invalid, "part {} of {} must have {} bytes, and it has {}", part.index, array,
-                        expected_size, part.bytes.size()));
-  }
+void Uploads::check_index(Index part, Index count) {
+  if (part >= 0 && part < count) return;
+  throw Failure(error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part, count - 1));
+}
+
+std::string Uploads::Admitted::bucket(const std::string& kind) const {
+  return bucket_of(job, kind, upload.number);
+}
+
+Uploads::Home Uploads::Home::of(const Member& worker, const std::string& wanted_site) {
+  return wanted_site.empty() || wanted_site == worker.site ? Home{worker.site, worker.name}
+                                                           : Home{wanted_site};
+}
+
+// The checksum is made before the digest, so a bit that flips in memory at any moment fails one of them.
+// `see` is shown each stretch of the bytes while it is in the cache.
+void Uploads::check_bytes(Part& part, std::string_view array, const std::function<void(const Buffer&)>& see) {
   std::uint64_t sum = 0;
-  bool is_finite = true, is_proven = false;
+  bool is_proven = false;
   offload(Lane::io, [&] {
-    for (Bytes at = 0; at < expected_size; at += kCachedStretch) {
-      const Buffer stretch = part.bytes.slice(at, std::min(kCachedStretch, expected_size - at));
+    for (Bytes at = 0; at < part.bytes.size(); at += kCachedStretch) {
+      const Buffer stretch = part.bytes.slice(at, std::min(kCachedStretch, part.bytes.size() - at));
       sum = checksum(stretch.view(), sum);
-      is_finite = is_finite && !first_not_finite(stretch.as<const double>());
+      if (see) see(stretch);
     }
     is_proven = waypoints_prove(part.bytes.view(), {part.digest, part.waypoints});
   });
@@ -101,8 +101,20 @@ void Uploads::check_part(Part& part, Bytes expected_size, std::string_view array
     throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again",
                         part.index, array));
   }
-  if (!is_finite) check_finite(array, cols, first, part.bytes.as<const double>(), part.shape.dtype).value();
   part.checksum = sum;
+}
+
+// `first` is the number of the part's first entry, in an array of `cols` columns.
+void Uploads::check_part(Part& part, Bytes expected_size, std::string_view array, Index cols, Index first) {
+  if (part.bytes.size() != expected_size) {
+    throw Failure(error(Code::invalid, "part {} of {} must have {} bytes, and it has {}", part.index, array,
+                        expected_size, part.bytes.size()));
+  }
+  bool is_finite = true;
+  check_bytes(part, array, [&](const Buffer& stretch) {
+    is_finite = is_finite && !first_not_finite(stretch.as<const double>());
+  });
+  if (!is_finite) check_finite(array, cols, first, part.bytes.as<const double>(), part.shape.dtype).value();
 }
 
 void Uploads::check_matrix_part(Part& part) {
@@ -146,7 +158,7 @@ Status Uploads::put_matrix_part(Part part, const std::string& home_site, bool* p
 Status Uploads::put_rhs_part(Part part) {
   return capture([&] {
     check_rhs_part(part);
-    store_part(admit(part.job_id, part.run, part.shape.n, {}, part.asked_at), part, "rhs", {}, {});
+    store_part(admit(part.job_id, part.run, part.shape.n, {}, part.asked_at), part, "rhs", {});
   });
 }
 
@@ -162,14 +174,16 @@ Status Uploads::put_patch_part(Part part) {
     if (!to.job.has_patch() && to.job.state() != pb::UPLOADING) throw Failure(taken(part.job_id));
     if (!to.job.has_patch())
       throw Failure(error(Code::not_found, "There is no upload of a patch in job {}.", part.job_id));
-    store_part(to, part, "patch", {}, members_.self().name);
+    note_rounding(to, part);
+    store_part(to, part, "patch", {.worker = members_.self().name});
     warmer_.note_patch(to.job.matrix().bucket());
     meter_.note_part(part.job_id, part.bytes.size());
   });
 }
 
 Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, Index n,
-                                 std::optional<Dtype> matrix_dtype, Instant asked_at, bool may_leave) {
+                                 std::optional<Dtype> matrix_dtype, Instant asked_at, bool may_leave,
+                                 const std::function<bool(const pb::Upload&)>& hint_will_do) {
   members_.quorum().check().value();
   const auto find = [&](const pb::Job& job) {
     if (!takes_parts(job)) throw Failure(error(Code::conflict, "job {} takes no more parts", id));
@@ -182,7 +196,7 @@ Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, 
   // joined the run would give it a single copy.
   auto to = capture([&] { return find(hints_.peek(id, asked_at).value()); });
   if (!to || to->job.state() != pb::UPLOADING || !control::holds_room(to->job.claim()) ||
-      (may_leave && to->listed.rereadable()))
+      (may_leave && to->listed.rereadable()) || (hint_will_do && !hint_will_do(to->listed)))
     to = find(table_.get(id).value());
   if (to->job.state() != pb::UPLOADING) return to.value();
   // Its creation counts as a touch, or all the workers would make one with their first parts.
@@ -211,12 +225,11 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
     const std::vector<Index> homes = deal_homes(members_.workers(), to.upload.parts);
     home = workers.begin() + homes[part.index % homes.size()];
   }
-  const bool has_other_site = !home_site.empty() && home_site != home->site;
+  note_rounding(to, part);
   // Before, since a part that is stored is not sent again, and after, since two may come together.
   note_other_version(to, part);
   const auto storing = assembler_.note_storing(to.upload, part.index);
-  const auto redundancy = store_part(to, part, "matrix", has_other_site ? home_site : home->site,
-                                     has_other_site ? "" : home->name);
+  const auto redundancy = store_part(to, part, "matrix", Home::of(*home, home_site));
   note_other_version(to, part);
   if (const MatrixParts& parts = to.upload.parts; home->name == members_.self().name) {
     const std::string bucket = bucket_of(to.job, "matrix", to.upload.number);
@@ -230,10 +243,13 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
 
 // Numbers with all their digits cost nothing, here or in the verdict.
 void Uploads::note_rounding(const Admitted& to, const Part& part) {
-  if (to.listed.looks_rounded() || to.job.state() != pb::UPLOADING ||
-      !numeric::looks_rounded(part.bytes.as<const double>()))
-    return;
-  update_if_open(part.job_id, to.upload.number, [&](pb::Job& job) {
+  if (!to.listed.looks_rounded() && numeric::looks_rounded(part.bytes.as<const double>())) note_rounding(to);
+}
+
+// Before the part is stored, since then it is not sent again.
+void Uploads::note_rounding(const Admitted& to) {
+  if (to.listed.looks_rounded() || to.job.state() != pb::UPLOADING) return;
+  update_if_open(to.job.id(), to.upload.number, [&](pb::Job& job) {
     change_upload(job, to.upload.number, [](pb::Upload& upload) { upload.set_looks_rounded(true); });
   });
 }
@@ -260,17 +276,14 @@ store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string&
 }
 
 store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, const std::string& kind,
-                                      const std::string& home_site, const std::string& home_worker) {
+                                      const Home& home) {
   const pb::Job& job = to.job;
   const store::BlockId block{bucket_of(job, kind, to.upload.number), part.index, part.digest};
   if (job.state() != pb::UPLOADING && !known_input_.may_have(job, block)) throw Failure(taken(part.job_id));
 
-  if (kind != "rhs") note_rounding(to, part);  // first, since a part that is stored is not sent again
   const store::Redundancy redundancy = redundancy_for(job, kind, to.upload.number);
-  const auto [stored, bytes] = form_to_store(kind, to.upload.parts, part);
-  const auto receipt =
-      store_.put({block.bucket, block.index, stored.block}, bytes, home_site, home_worker, redundancy,
-                 store::Precedence::usual, stored.form == matrix::Form::raw ? part.checksum : std::nullopt);
+  const auto receipt = store_.put(block, part.bytes, home.site, home.worker, redundancy,
+                                  store::Precedence::usual, part.checksum);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(stall(job, to.upload.number));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
   hold_to_quota(to, part.bytes.size());
@@ -418,7 +431,7 @@ void Uploads::hold_to_quota(const Admitted& to, Bytes part_size) {
 }
 
 Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::optional<std::string>& run,
-                                          std::optional<Index> if_begun) {
+                                          std::optional<Index> if_begun, const Digest& cut) {
   return capture([&] {
     members_.quorum().check().value();
     if (if_begun) {
@@ -432,13 +445,18 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::opti
     const pb::Job job = table_.get(id).value();
     const auto upload = upload_or_latest(job, run);
     if (!upload || job.state() == pb::DELETED) return StoredParts{};
+    const MatrixParts rows = parts_of(upload.value());
+    const auto layout = cut.empty() ? matrix::StoredLayout(rows)
+                        : cut == upload->coding().cut_sha256()
+                            ? std::optional(matrix::StoredLayout(rows, upload->coding()))
+                            : std::nullopt;
     const auto safe_parts = [&](const std::string& kind) {
       std::vector<store::BlockId> parts;
       const store::Redundancy redundancy = redundancy_for(job, kind, upload->number());
       const std::string bucket = bucket_of(job, kind, upload->number());
       for (const store::Holding& holding :
            matrix::one_form_of_each(store_.inventory(bucket, redundancy, pin_for(job)).value())) {
-        if (holding.has(redundancy))
+        if (holding.has(redundancy) && (kind != "matrix" || (layout && layout->part_in(holding))))
           parts.push_back({bucket, holding.id.index, matrix::raw_digest_of(holding.id.digest)});
       }
       return parts;
@@ -458,8 +476,11 @@ double Uploads::fraction_uploaded(const pb::Job& job) {
   std::erase_if(fractions_, [&](const auto& entry) { return now() - entry.second.asked_at > kRemembered; });
   if (!fractions_.contains(job.id()) || now() - fractions_[job.id()].asked_at > lifetime) {
     fractions_[job.id()].asked_at = now();
-    const double fraction =
-        arrived_fraction(rpc_, members_, {job.id(), parts_of(upload.value()), upload->number()});
+    const Arrivals arrivals =
+        ask_arrivals(rpc_, members_, {job.id(), parts_of(upload.value()), upload->number()});
+    const double slabs = double(upload->coding().strips()) * double(upload->coding().bands());
+    const double fraction = std::max(
+        arrivals.raw_fraction, slabs > 0 ? std::min(1.0, double(arrivals.slab_sizes.size()) / slabs) : 0);
     fractions_[job.id()].fraction = fraction;
   }
   return fractions_[job.id()].fraction;

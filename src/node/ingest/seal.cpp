@@ -11,9 +11,11 @@
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "matrix/manifest/stored_parts.hpp"
 #include "matrix/patches/chain.hpp"
 #include "node/ingest/marks.hpp"
 #include "node/ingest/patched_input.hpp"
+#include "node/ingest/same_matrix.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/lasting_keys.hpp"
@@ -63,6 +65,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
           "a job's input lies in the upload that its commit seals");
   sealed.clear_workers();
   sealed.clear_homes();
+  sealed.clear_coding();
   job.set_state(pb::QUEUED);
   job.clear_reason();
   job.clear_progress();
@@ -95,7 +98,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   *job.mutable_rhs() = input.rhs;
   for (const auto& [worker, parts] : input.whole_parts) {
     if (control::is_small(job) && !matrix.has_computed() && !matrix.has_patched() &&
-        parts == MatrixParts{job.n(), matrix.dtype()}.count())
+        parts == matrix::StoredLayout(matrix, job.n()).count())
       job.mutable_affinity()->add_holders(worker);
   }
   job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
@@ -105,6 +108,18 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   // It may end before it has its parity, and an ended job can claim nothing.
   if (submission.options.keep_s() > 0 || job.has_patch()) job.mutable_claim()->set_parity_granted(true);
   job.mutable_provisional()->set_committed_at_s(this_runtime().cluster_time_s());
+}
+
+// Fails with corrupt if the upload has lost that cut, so that the sender begins again.
+void complete_coding(Submission& submission, const pb::Upload& upload) {
+  pb::Coding& coding = *submission.coding;
+  if (coding.cut_sha256() != upload.coding().cut_sha256())
+    throw Failure(error(Code::corrupt, "the upload of job {} does not have that cut", submission.job_id));
+  coding.MergeFrom(upload.coding());
+  if (const Index parts = matrix::count_slabs(coding) + 1; std::ssize(*submission.matrix_parts) != parts) {
+    throw Failure(error(Code::invalid, "matrix_parts must have {} digests, and it has {}", parts,
+                        submission.matrix_parts->size()));
+  }
 }
 
 // The identity of those of matrix_of's matrix.
@@ -174,6 +189,8 @@ bool Uploads::has_one_copy(const pb::Job& job, const pb::Upload& upload) const {
 void Uploads::note_other_version(const Admitted& to, const Part& part) {
   const pb::Upload& upload = to.listed;
   if (to.job.state() != pb::UPLOADING || !is_issued_run(upload.run()) || upload.contradicted()) return;
+  const pb::Coding& coding = upload.coding();
+  if (upload.has_coding() && part.index == coding.strips() * coding.bands()) return;  // the cut's place
   if (!store_.has_other_version({to.upload.bucket(), part.index, part.digest})) return;
   put_mark(store_, part.job_id, upload.number(), Mark::contradicted);
   const pb::Job job = update_if_open(part.job_id, upload.number(), [&](pb::Job& latest) {
@@ -265,13 +282,16 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
                   "another, or submit the whole matrix to learn whether it is the same",
                   id));
       }
-      if (takes_parts(job)) named.matrix_parts = parts_sent_again(job, named.run);
+      if (takes_parts(job) && !job.matrix().has_coding())
+        named.matrix_parts = parts_sent_again(job, named.run);
     }
+    const bool has_other_parts = named.matrix_parts && (named.coding || job.matrix().has_coding());
+    if (has_other_parts && !restate_for(job, named, store_)) throw Failure(taken(id));
     Digest patches;  // of the matrix that it shares
     pb::StoredMatrix lent;
     const pb::Blob manifest = [&] {
       if (named.model) return manifest_of(matrix_of_model(id, *named.model));
-      if (named.matrix_parts) return manifest_of(id, *named.matrix_parts);
+      if (named.matrix_parts && !named.coding) return manifest_of(id, *named.matrix_parts);
       if (named.matrix_of.empty()) return manifest_of(job.matrix());
       if (named.matrix_of == job.matrix_of())
         return patches = patches_lent_to(job), manifest_of(job.matrix());
@@ -336,6 +356,7 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   if (shares && open_job.matrix_of() != submission.matrix_of) throw Failure(begun_again(id));
   const pb::Upload upload = upload_for(open_job, submission.run).value();
   submission.upload = upload.number();
+  if (submission.coding) complete_coding(submission, upload);
   Shape shape = submission.shape;
   if (shares) shape.matrix_dtype = open_job.matrix().dtype();
   check_shape(shape).value();
@@ -516,6 +537,7 @@ bool Uploads::has_share(const pb::Job& job, const MatrixParts& parts, const pb::
   // Or a load case would let its user try out single entries, even once the matrix is no longer shared.
   if (!share.piece_headers().empty() && owner_of(control::matrix_id_of(job)) != owner_of(job.id()))
     return false;
+  if (job.matrix().has_coding()) return coded_matrix_has(store_, job, share);
   // The digest of a share that is the whole matrix is that of its manifest.
   const pb::Blob& manifest = job.matrix().manifest();
   if (share.piece_headers().empty() && manifest.digests_size() == 1 && manifest.digests(0) == share.digest())

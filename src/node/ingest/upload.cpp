@@ -93,6 +93,8 @@ Result<pb::Upload> upload_for(const pb::Job& job, const std::string& run) {
     pb::Upload sealed = job.uploads().empty() ? pb::Upload() : job.uploads(0);
     sealed.set_n(job.n());
     sealed.set_dtype(job.matrix().dtype());
+    if (job.matrix().has_coding() && !job.matrix().has_patched())
+      *sealed.mutable_coding() = job.matrix().coding();
     return checked(sealed);
   }
   const auto found = std::ranges::find(job.uploads(), run, &pb::Upload::run);
@@ -199,6 +201,7 @@ void abort_upload(pb::Job& job, std::uint64_t number) {
       upload.clear_rounding(), upload.clear_float32();  // its senders that are left open it again
     upload.set_aborted(number);
     upload.clear_contradicted();
+    upload.clear_coding();
     upload.set_number(next_number(job));
   });
 }

@@ -8,10 +8,12 @@
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
 #include "matrix/survey.hpp"
+#include "node/ingest/cut_relay.hpp"
 #include "node/ingest/earlier_runs.hpp"
 #include "node/ingest/greeter.hpp"
 #include "node/ingest/job_hints.hpp"
 #include "node/ingest/shares.hpp"
+#include "node/ingest/slab_check.hpp"
 #include "node/ingest/upload.hpp"
 #include "node/ingest/warmer.hpp"
 #include "node/jobs/records.hpp"
@@ -36,6 +38,14 @@ struct UploadPlan {
   std::vector<Index> whole_part_homes;         // if a part that is sent whole has a better one
   std::map<std::string, Index> room_of_sites;  // none if the sender must keep to those homes
   std::vector<Index> missing_model_parts;
+  bool takes_slabs = false;
+};
+
+// For the sender of a coded matrix. Strip s belongs with endpoints[homes[s mod homes.size()]].
+struct CutPlan {
+  Digest cut_sha256;  // of the cut that is in force, which may be another sender's
+  std::vector<Member> endpoints;
+  std::vector<Index> homes;
 };
 
 // What a client says of itself when it opens an upload.
@@ -126,11 +136,22 @@ class Uploads {
   // Which of the pieces with these headers this worker has not seen.
   Result<std::vector<Index>> missing_pieces(const RunOfJob& of, const Buffer& headers);
   // Without a run, those of the upload that was opened last. Finding out takes a call to every worker. So
-  // with `if_begun`, it lists nothing unless this worker has seen that part of A.
+  // with `if_begun`, it lists nothing unless this worker has seen that part of A. Of A it lists the raw
+  // parts, or those of the `cut` with this SHA-256.
   Result<StoredParts> stored_parts(const std::string& id, const std::optional<std::string>& run = {},
-                                   std::optional<Index> if_begun = {});
+                                   std::optional<Index> if_begun = {}, const Digest& cut = {});
   // Of the upload that was opened last.
   double fraction_uploaded(const pb::Job& job);
+
+  // slabs.cpp
+
+  // The first cut of an upload stays in force.
+  Result<CutPlan> put_cut(const RunOfJob& of, const Digest& digest, const Buffer& bytes);
+  Result<Buffer> cut_of(const std::string& id, const std::string& run);
+  // As put_matrix_part(). `slab.digest` is that of its bytes, and `sum` the encoded codec::Sum of its
+  // entries. Fails with not_found if the upload has another cut, or none.
+  Status put_slab(Part slab, const Digest& cut_sha256, const Digest& sum, const std::string& home_site = {},
+                  bool* parity_deferred = nullptr);
 
   // model.cpp
 
@@ -164,10 +185,18 @@ class Uploads {
   struct Admitted {
     // Fails with unavailable unless this very reading of the job has the upload.
     Admitted(pb::Job job, std::uint64_t number);
+    std::string bucket(const std::string& kind) const;
 
     pb::Job job;
     pb::Upload listed;
     UploadKey upload;
+  };
+  // Empty names leave the choice to the store.
+  struct Home {
+    // That worker, unless the sender wants another site.
+    static Home of(const Member& worker, const std::string& wanted_site);
+
+    std::string site = {}, worker = {};
   };
   struct Arrived {
     double fraction = 0;
@@ -176,6 +205,7 @@ class Uploads {
 
   static Error taken(const std::string& id);
   static Error begun_again(const std::string& id);
+  static void check_index(Index part, Index count);
   static void refuse_if_spent(const pb::Job& job);
 
   // The one way to write to a job on behalf of an upload: nothing happens unless that is still open. Returns
@@ -192,24 +222,31 @@ class Uploads {
   pb::Job lender(const std::string& owner, const Shape& shape, bool was_confirmed = false);
   void touch_now_and_then(const std::string& id);
 
+  void check_bytes(Part& part, std::string_view array, const std::function<void(const Buffer&)>& see = {});
   void check_part(Part& part, Bytes expected_size, std::string_view array, Index cols, Index first);
   void check_matrix_part(Part& part);
   void check_rhs_part(Part& part);
   Admitted admit(const std::string& id, const std::string& run, Index n, std::optional<Dtype> matrix_dtype,
-                 Instant asked_at = Instant::max(), bool may_leave = false);
+                 Instant asked_at = Instant::max(), bool may_leave = false,
+                 const std::function<bool(const pb::Upload&)>& hint_will_do = {});
   std::shared_ptr<void> turn_to_open(const std::string& id);
   Admitted admit_pieces(const RunOfJob& to);
   void note_refused(const RunOfJob& of, const pb::Share& share);
   store::Redundancy store_matrix_part(const Admitted& to, const Part& part, const std::string& home_site);
+  void note_rounding(const Admitted& to);
   void note_rounding(const Admitted& to, const Part& part);
   void store_assembled_part(const UploadKey& upload, const Part& part);
   store::Redundancy store_part(const Admitted& to, const Part& part, const std::string& kind,
-                               const std::string& home_site, const std::string& home_worker);
+                               const Home& home);
   store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind, std::uint64_t upload) const;
   Error stall(const pb::Job& job, std::uint64_t upload);
   bool drop_other_uploads(const pb::Job& job, std::uint64_t upload);
   void hold_runs_to_quota(const pb::Job& job, const pb::Job& fresh, const std::string& run);
   void hold_to_quota(const Admitted& to, Bytes part_size);
+
+  bool takes_slabs(const pb::Job& job, const pb::Upload& upload) const;
+  Admitted admit_slab(const Part& slab, const Digest& cut);
+  Error without_cut(const Admitted& in, const Error& problem);
 
   std::vector<Index> missing_model_parts(const pb::Job& job);
   ModelInput try_model(const Submission& submission);
@@ -241,6 +278,8 @@ class Uploads {
   Shares shares_;
   Greeter greeter_;
   Warmer warmer_;
+  CutRelay cut_relay_;
+  SlabCheck slab_check_;
   KnownInput known_input_{store_};
   JobHints hints_{table_};
   DigestQueue digests_{settings_.threads};

@@ -22,8 +22,8 @@ Result<pb::Job> Uploads::submit(const Submission& submission, const Buffer& numb
     const Shape& shape = submission.shape;
     const Bytes size = shape.rhs_size() + (submission.matrix_parts ? shape.matrix_size() : 0);
     if ((!submission.matrix_parts && submission.matrix_of.empty()) || shape.has_patch() ||
-        submission.computes_rhs)
-      throw Failure(error(Code::invalid, "give matrix_parts or matrix_of, a b, and no patch"));
+        submission.computes_rhs || submission.coding)
+      throw Failure(error(Code::invalid, "give matrix_parts or matrix_of, a b, and no patch or cut"));
     if (numbers.size() != size)
       throw Failure(
           error(Code::invalid, "the numbers must have {} bytes, and they have {}", size, numbers.size()));
@@ -57,7 +57,7 @@ Result<pb::Job> Uploads::submit(const Submission& submission, const Buffer& numb
     if (open_job.state() != pb::UPLOADING) return commit(submission).value();
     const Admitted to(open_job, plan.upload.number());
     for_each_part([&](Part& part) { store_matrix_part(to, part, {}); },
-                  [&](Part& part) { store_part(to, part, "rhs", {}, members_.self().name); });
+                  [&](Part& part) { store_part(to, part, "rhs", {.worker = members_.self().name}); });
     probe("node.submitted_whole");
     const auto job = commit(submission, &open_job);
     return job ? job.value() : throw Failure(as_put_off(job.error()));

@@ -8,6 +8,7 @@
 #include "core/api/parts.hpp"
 #include "core/api/patched_matrix.hpp"
 #include "core/validation.hpp"
+#include "matrix/manifest/stored_parts.hpp"
 #include "store/coding/cluster_map.hpp"
 
 namespace farsolve::node {
@@ -27,9 +28,9 @@ bool has_gaps(const std::string& bucket, Index parts, store::Store& store,
 }
 
 bool has_gaps(const pb::Matrix& record, store::Store& store, const std::vector<std::string>& witnesses) {
-  validate(record.stored().rows_per_part() > 0, "a part has rows");
-  const Index parts = record.stored().has_computed() ? record.stored().computed().file().digests_size()
-                                                     : ceil_div(record.n(), record.stored().rows_per_part());
+  const Index parts = record.stored().has_computed()
+                          ? record.stored().computed().file().digests_size()
+                          : matrix::StoredLayout(record.stored(), record.n()).count();
   return has_gaps(record.stored().bucket(), parts, store, witnesses);
 }
 

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "control/jobs/job_table.hpp"
-#include "core/data_format.hpp"
+#include "core/api/least_format.hpp"
 #include "farsolve/history.pb.h"
 
 // A record is a block in a job's bucket of this kind: a Job, and then a RecordStamp.
@@ -19,7 +19,7 @@ inline Index stage_of(pb::JobState state) {
 inline constexpr Index kSharesIndex = 3;
 
 inline std::string record_bytes(const pb::Job& job, const pb::RecordStamp& stamp) {
-  return stamped(job.SerializeAsString() + stamp.SerializeAsString());
+  return stamped(job.SerializeAsString() + stamp.SerializeAsString(), least_format(job));
 }
 
 inline std::string record_bytes(const pb::Job& job, std::uint64_t generation,

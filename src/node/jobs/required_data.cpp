@@ -7,6 +7,7 @@
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/parts.hpp"
+#include "matrix/manifest/stored_parts.hpp"
 #include "node/jobs/job_cache.hpp"
 #include "node/jobs/records.hpp"
 #include "node/jobs/shape.hpp"
@@ -35,8 +36,8 @@ pb::StoreRequired blocks_of(const pb::Blob& blob) {
 std::vector<pb::StoreRequired> matrix_of(const pb::Job& job) {
   const pb::StoredMatrix& matrix = job.matrix();
   if (matrix.has_computed()) return {blocks_of(matrix.computed().file())};
-  pb::StoreRequired parts =
-      blocks_of(matrix.bucket(), 0, MatrixParts{root_order(job), matrix.dtype()}.count());
+  const auto count = capture([&] { return matrix::StoredLayout(matrix, root_order(job)).count(); });
+  pb::StoreRequired parts = blocks_of(matrix.bucket(), 0, count ? count.value() : 0);
   *parts.mutable_manifest() = matrix.manifest();
   std::vector<pb::StoreRequired> required{parts, blocks_of(matrix.manifest())};
   for (const pb::MatrixPatch& patch : matrix.patched().patches()) {

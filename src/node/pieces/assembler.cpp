@@ -9,6 +9,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "matrix/manifest/manifest.hpp"
+#include "matrix/manifest/stored_parts.hpp"
 #include "matrix/sources/stored.hpp"
 #include "node/jobs/taking_parts.hpp"
 #include "node/pieces/homes.hpp"
@@ -419,8 +420,13 @@ pb::Arrivals Assembler::arrivals(const UploadKey& upload) {
   const std::string bucket = upload.bucket();
   pb::Arrivals reply;
   for (const Index part : store_.blocks_at_home(bucket)) {
-    if (is_below(part, upload.parts.count()))
+    const auto block = store_.whole_copy_of(bucket, part);
+    const auto stored = block ? matrix::StoredPart::named(block->digest, kMaxPartBytes) : std::nullopt;
+    if (stored && stored->form == matrix::Form::slab) {
+      reply.add_slabs(part), reply.add_slab_sizes(stored->size);
+    } else if (is_below(part, upload.parts.count())) {
       reply.set_arrived(reply.arrived() + upload.parts.rows(part) * upload.parts.n);
+    }
   }
   for (Index slot = 0; slot < std::ssize(homes); ++slot) {
     if (workers[homes[slot]].name != directory_.self().name) continue;

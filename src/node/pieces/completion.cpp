@@ -19,9 +19,8 @@ std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, co
                                                          store::Redundancy expected) {
   std::vector<std::vector<store::Holding>> versions(parts.count());
   for (store::Holding& holding : matrix::one_form_of_each(store.inventory(bucket, expected).value())) {
-    const Index part = holding.id.index;
-    if (is_below(part, parts.count()) && matrix::may_be_part(holding, parts.size(part)))
-      versions[part].push_back(std::move(holding));
+    if (matrix::StoredLayout(parts).part_in(holding))
+      versions[holding.id.index].push_back(std::move(holding));
   }
   return versions;
 }
@@ -238,16 +237,22 @@ Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& s
   }
 }
 
-double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& upload) {
+Arrivals ask_arrivals(Rpc& rpc, const Directory& directory, const UploadKey& upload) {
   const std::vector<Member> workers = live_workers(directory);
   pb::AskArrivals question;
   question.set_upload(upload.name());
   double arrived = 0, due = 0;
+  Arrivals arrivals;
   for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
     const auto reply = rpc.call<pb::Arrivals>(workers[i].address, question, kArrivalsTimeout);
-    if (reply) arrived += double(reply->message.arrived()), due += double(reply->message.due());
+    if (!reply) return;
+    const pb::Arrivals& here = reply->message;
+    arrived += double(here.arrived()), due += double(here.due());
+    for (int k = 0; k < std::min(here.slabs_size(), here.slab_sizes_size()); ++k)
+      arrivals.slab_sizes[here.slabs(k)] = std::clamp<Bytes>(here.slab_sizes(k), 0, kMaxPartBytes);
   }).value();
-  return due > 0 ? std::clamp(arrived / due, 0.0, 1.0) : 0;
+  arrivals.raw_fraction = due > 0 ? std::clamp(arrived / due, 0.0, 1.0) : 0;
+  return arrivals;
 }
 
 Bytes staged_bytes(Rpc& rpc, const Directory& directory, const std::string& job_id, std::uint64_t upload,

@@ -16,8 +16,12 @@ struct Completion {
 Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& job,
                            const UploadKey& upload, Instant deadline = Instant::max());
 
-// The share of the matrix that has arrived, by the workers that answer at once.
-double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& upload);
+struct Arrivals {
+  double raw_fraction = 0;            // of the matrix
+  std::map<Index, Bytes> slab_sizes;  // by their numbers
+};
+// What has arrived, by the workers that answer at once.
+Arrivals ask_arrivals(Rpc& rpc, const Directory& directory, const UploadKey& upload);
 
 // What one of the two copies of an upload's waiting pieces takes, by the workers that answer at once. A file
 // counts as at least `least_file` bytes.

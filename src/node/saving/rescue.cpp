@@ -8,6 +8,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "job/coordinator/record/missing_input.hpp"
+#include "matrix/manifest/stored_parts.hpp"
 #include "matrix/patches/chain.hpp"
 #include "node/saving/stored_input.hpp"
 
@@ -17,7 +18,8 @@ namespace {
 constexpr Seconds kTimeToReadManifest{0.5};
 
 bool has_digest(const auto& digests, const store::BlockId& block) {
-  return is_below(block.index, std::ssize(digests)) && digests[block.index] == block.digest;
+  return is_below(block.index, std::ssize(digests)) &&
+         digests[block.index] == matrix::raw_digest_of(block.digest);
 }
 
 // To a worker that is cut off, or whose peers are mostly down, every input seems to be missing. Half of them

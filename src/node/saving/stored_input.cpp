@@ -21,12 +21,6 @@ namespace {
 constexpr double kNearlyAll = 0.75;
 constexpr Index kPatchesAtOnce = 16;
 
-std::vector<Bytes> sizes_of(const MatrixParts& parts) {
-  std::vector<Bytes> sizes;
-  for (Index p = 0; p < parts.count(); ++p) sizes.push_back(parts.size(p));
-  return sizes;
-}
-
 // Blocks 0, 1, ... of a bucket.
 struct Array {
   std::string name;
@@ -35,11 +29,14 @@ struct Array {
   std::vector<Digest> digests;
   bool shared = false;  // the client will not send it again, as when it belongs to another job
   store::Redundancy redundancy = store::Redundancy::full;
+  std::optional<matrix::StoredLayout> layout = {};  // of a matrix
 
   bool names(const store::Holding& holding) const {
     const Index index = holding.id.index;
-    return is_below(index, std::ssize(sizes)) && matrix::may_be_part(holding, sizes[index]) &&
-           matrix::raw_digest_of(holding.id.digest) == digests[index];
+    if (!is_below(index, std::ssize(sizes)) || matrix::raw_digest_of(holding.id.digest) != digests[index])
+      return false;
+    if (layout) return layout->part_in(holding).has_value();
+    return holding.id.digest == digests[index] && (holding.holders.empty() || holding.size == sizes[index]);
   }
 };
 
@@ -79,24 +76,27 @@ class InputCheck {
 
   void secure_own_matrix() {
     if (submission_.model) return secure_own_model();
-    const Array a{"A",
-                  bucket_name("matrix", submission_.job_id, submission_.upload),
-                  sizes_of(parts_),
-                  *submission_.matrix_parts,
-                  false,
-                  of_matrix_};
-    input_.matrix.set_bucket(a.bucket);
+    input_.matrix.set_bucket(bucket_name("matrix", submission_.job_id, submission_.upload));
+    if (submission_.coding) *input_.matrix.mutable_coding() = *submission_.coding;
     input_.matrix.set_dtype(parts_.dtype);
     input_.matrix.set_rows_per_part(parts_.rows_per_part());
+    const Array a = array_of_matrix(input_.matrix, *submission_.matrix_parts, false);
     const auto store_manifest = [&] {
       const Buffer manifest = Buffer::copy_of(manifest_bytes(a.digests));
       *input_.matrix.mutable_manifest() = put_manifest(bucket_name("manifest", submission_.job_id), manifest);
     };
     side_by_side([&] { secure(a); }, store_manifest);
     for (const auto& [site, parts] : homes_at_) {
-      if (parts > 1 && double(parts) > kNearlyAll * double(parts_.count()))
+      if (parts > 1 && double(parts) > kNearlyAll * double(a.sizes.size()))
         input_.matrix.set_kept_at_site(site);
     }
+    if (!submission_.coding) return;
+    // The slabs on workers that pause are taken to be like the others.
+    const double mean = double(seen_.bytes) / double(std::max<Index>(seen_.slabs, 1));
+    const Index unseen = a.layout->count() - 1 - seen_.slabs;
+    input_.matrix.mutable_coding()->set_stored_bytes(submission_.coding->cut_size() + seen_.bytes +
+                                                     Bytes(mean * double(unseen)));
+    input_.uncopied_size = std::min(input_.uncopied_size, input_.matrix.coding().stored_bytes());
   }
 
   void secure_shared_matrix(const pb::StoredMatrix& shared) {
@@ -104,8 +104,7 @@ class InputCheck {
     const auto secure_parts = [&] {
       const auto manifest = store_.get_blob(shared.manifest());
       if (!manifest && manifest.error().code == Code::not_found) throw Failure(why_unreadable());
-      secure({"A", shared.bucket(), sizes_of(root_parts(shared)), digests_in(manifest->view()), true,
-              of_matrix_});
+      secure(array_of_matrix(shared, digests_in(manifest->view()), true));
     };
     shared.has_computed()
         ? secure(array_of("the model", shared.computed().file(), true))
@@ -120,8 +119,7 @@ class InputCheck {
                               ? Buffer::copy_of(manifest_bytes(*submission_.matrix_parts))
                               : store_.get_blob(listing);
     const auto secure_all = [&] {
-      secure({"A", stored.bucket(), sizes_of(root_parts(stored)), digests_in(manifest->view()), false,
-              of_matrix_});
+      secure(array_of_matrix(stored, digests_in(manifest->view()), false));
       put_manifest(listing.bucket(), manifest.value());
     };
     const Status secured = capture(secure_all);
@@ -165,10 +163,15 @@ class InputCheck {
   std::string remedy() const { return remedy_.value_or("submit it again with A.npy"); }
   bool only_starts() const { return of_matrix_ == store::Redundancy::one_copy; }
 
-  MatrixParts root_parts(const pb::StoredMatrix& matrix) const {
+  Array array_of_matrix(const pb::StoredMatrix& matrix, std::vector<Digest> digests, bool shared) const {
     const Index n = matrix.has_patched() ? matrix.patched().root_n() : parts_.n;
     validate(is_below(n - 1, parts_.n), "patches make no matrix smaller");
-    return {n, matrix.dtype()};
+    Array array{
+        "A", matrix.bucket(), {}, std::move(digests), shared, of_matrix_, matrix::StoredLayout(matrix, n)};
+    validate(std::ssize(array.digests) == array.layout->count(), "the manifest lists the matrix's parts");
+    for (Index part = 0; part < array.layout->count(); ++part)
+      array.sizes.push_back(array.layout->raw_size(part));
+    return array;
   }
 
   Array array_of_patch(const pb::StoredMatrix& matrix, const pb::MatrixPatch& patch, bool is_own) const {
@@ -294,6 +297,8 @@ class InputCheck {
     if (!holding.has_its_copies && array.redundancy == of_matrix_) input_.uncopied_size += holding.size;
     const bool is_own_matrix = array.bucket == bucket_name("matrix", submission_.job_id, submission_.upload);
     if (!array.shared || is_own_matrix) input_.wan_bytes += holding.wan_bytes;
+    if (is_own_matrix && array.layout && array.layout->is_slab(holding.id.index))
+      ++seen_.slabs, seen_.bytes += array.layout->part_in(holding)->size;
     if (is_own_matrix && only_starts() && !holding.holders.empty())
       ++homes_at_[site_of(holding.holders.front())];
     for (const std::string& holder : holding.holders) {
@@ -328,6 +333,10 @@ class InputCheck {
   Bytes* const wan_bytes_;  // only if parity has been deferred
   std::map<std::string, std::string> site_of_;
   std::map<std::string, Index> homes_at_;  // of A's parts, by site
+  struct {
+    Index slabs = 0;
+    Bytes bytes = 0;
+  } seen_;  // of the matrix that the submission brings
   std::vector<std::string> down_;
   std::string shared_bucket_;
   std::optional<std::string> remedy_;

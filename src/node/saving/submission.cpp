@@ -1,5 +1,6 @@
 #include "node/saving/submission.hpp"
 
+#include "codec/identity/sum.hpp"
 #include "control/matrices/matrix.hpp"
 #include "core/api/accuracy.hpp"
 #include "core/api/buckets.hpp"
@@ -9,6 +10,25 @@
 #include "node/jobs/admission.hpp"
 
 namespace farsolve::node {
+namespace {
+
+// The sender has summed the rows before it reordered them, and the workers each slab after undoing that.
+Status check_sums(const pb::Coding& coding, const std::optional<std::vector<Digest>>& parts) {
+  if (!parts || parts->empty() || parts->back() != coding.cut_sha256())
+    return error(Code::invalid,
+                 "with cut_sha256, matrix_parts must be the slabs' sums, and then that digest");
+  codec::Sum all;
+  for (const Digest& part : std::span(*parts).first(parts->size() - 1)) {
+    const auto sum = codec::Sum::decode(part);
+    if (!sum) return error(Code::invalid, "matrix_parts has a digest that is no sum of entries");
+    all += sum.value();
+  }
+  if (all.encode() == coding.sum()) return {};
+  return error(Code::invalid,
+               "the slabs do not add up to matrix_sum, so they are not the matrix that was read");
+}
+
+}  // namespace
 
 Status check_submission(const Submission& submission) {
   if (const Status shape = check_shape(submission.shape); !shape) return shape;
@@ -33,7 +53,9 @@ Status check_submission(const Submission& submission) {
   if (submission.computes_rhs)
     return submission.shape.has_scales ? error(Code::invalid, "scales need a b to go with them") : Status();
   const Index matrix_parts = submission.shape.parts().count();
-  if (submission.matrix_parts && std::ssize(*submission.matrix_parts) != matrix_parts) {
+  if (submission.coding) {
+    if (const Status sums = check_sums(*submission.coding, submission.matrix_parts); !sums) return sums;
+  } else if (submission.matrix_parts && std::ssize(*submission.matrix_parts) != matrix_parts) {
     return error(Code::invalid, "matrix_parts must have {} digests, and it has {}", matrix_parts,
                  submission.matrix_parts->size());
   }
@@ -65,9 +87,15 @@ pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts
 }
 
 pb::Blob manifest_of(const pb::StoredMatrix& matrix) {
+  pb::Blob blob;
+  // A Sum can be forged, so it stands for nothing beyond the job that brought it.
+  if (matrix.has_coding()) {
+    blob.add_digests(fmt::format("coded {} {} {}", matrix.manifest().bucket(), name_of(matrix.dtype()),
+                                 matrix.coding().sum()));
+    return blob;
+  }
   if (!matrix.has_computed()) return matrix.manifest();
   const pb::ComputedMatrix& model = matrix.computed();
-  pb::Blob blob;
   blob.add_digests(fmt::format("model {} {} {:a} {}", model.program_size(), model.file().size(),
                                model.parameter(), fmt::join(model.file().digests(), "")));
   return blob;

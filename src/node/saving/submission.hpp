@@ -35,6 +35,9 @@ struct Submission {
   PatchIndices patch = {};
   std::vector<Digest> patch_parts = {};
   std::string origin = {};  // see Origin
+  // Then matrix_parts are its slabs' sums and its cut's SHA-256. The commit fills in the cut's shape and
+  // size.
+  std::optional<pb::Coding> coding = {};
 };
 
 // Whether it agrees with itself.
@@ -45,8 +48,8 @@ std::vector<Bytes> blob_block_sizes(Bytes size);
 std::string manifest_bytes(const std::vector<Digest>& parts);
 // The blob that storing it yields.
 pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts);
-// A stored matrix's own. That of a computed one names the program, the data and the parameter, and is not
-// stored.
+// A stored matrix's own. That of a computed one names the program, the data and the parameter, and that of a
+// coded one its job and its Sum, so that it is the same for any cut. Those two are not stored.
 pb::Blob manifest_of(const pb::StoredMatrix& matrix);
 // With its file in the bucket that the job's owner has for it.
 pb::StoredMatrix matrix_of_model(const std::string& job_id, const pb::ComputedMatrix& model);

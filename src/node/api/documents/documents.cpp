@@ -139,6 +139,13 @@ Json site_document(const std::string& site, const Json& nodes) {
   return document;
 }
 
+Json endpoints_of(const std::vector<Member>& workers) {
+  Json endpoints = Json::array();
+  for (const Member& worker : workers)
+    endpoints.push_back({{"name", worker.name}, {"site", worker.site}, {"address", worker.api_address}});
+  return endpoints;
+}
+
 Json uploads_of(const pb::Job& job) {
   Json uploads = Json::array();
   for (const pb::Upload& upload : job.uploads()) {
@@ -262,28 +269,34 @@ Json acknowledgement_document(const JobView& view, const std::string& run) {
 }
 
 Json plan_document(const UploadPlan& plan, const Json& job) {
-  Json endpoints = Json::array();
-  for (const Member& worker : plan.endpoints) {
-    endpoints.push_back({{"name", worker.name}, {"site", worker.site}, {"address", worker.api_address}});
-  }
   Json share_homes = Json::array();
   for (const auto home : plan.upload.homes()) share_homes.push_back(plan.upload.workers(int(home)));
-  return {{"job", job},
-          {"resumed", plan.resumed},
-          {"upload", std::to_string(plan.upload.number())},
-          {"takes_parts", takes_parts(plan.job)},
-          {"rereadable", plan.job.rereadable()},
-          {"n", plan.job.n()},
-          {"dtype", name_of(plan.job.dtype())},
-          {"matrix_dtype", name_of(plan.job.matrix().dtype())},
-          {"rows_per_part", shape_of(plan.job).parts().rows_per_part()},
-          {"rhs_part_bytes", store::kBlobBlockSize},
-          {"model_parts_missing", plan.missing_model_parts},
-          {"endpoints", endpoints},
-          {"homes", plan.homes},
-          {"whole_part_homes", plan.whole_part_homes},
-          {"room_of_sites", plan.room_of_sites},
-          {"share_homes", share_homes}};
+  Json document = {{"job", job},
+                   {"resumed", plan.resumed},
+                   {"upload", std::to_string(plan.upload.number())},
+                   {"takes_parts", takes_parts(plan.job)},
+                   {"rereadable", plan.job.rereadable()},
+                   {"n", plan.job.n()},
+                   {"dtype", name_of(plan.job.dtype())},
+                   {"matrix_dtype", name_of(plan.job.matrix().dtype())},
+                   {"rows_per_part", shape_of(plan.job).parts().rows_per_part()},
+                   {"rhs_part_bytes", store::kBlobBlockSize},
+                   {"model_parts_missing", plan.missing_model_parts},
+                   {"endpoints", endpoints_of(plan.endpoints)},
+                   {"homes", plan.homes},
+                   {"whole_part_homes", plan.whole_part_homes},
+                   {"room_of_sites", plan.room_of_sites},
+                   {"share_homes", share_homes},
+                   {"takes_slabs", plan.takes_slabs}};
+  if (plan.takes_slabs && plan.upload.has_coding())
+    document["cut_sha256"] = to_hex(plan.upload.coding().cut_sha256());
+  return document;
+}
+
+Json plan_document(const CutPlan& plan) {
+  return {{"cut_sha256", to_hex(plan.cut_sha256)},
+          {"endpoints", endpoints_of(plan.endpoints)},
+          {"homes", plan.homes}};
 }
 
 Json parts_document(const StoredParts& parts) {

@@ -16,6 +16,7 @@ std::string warning_of(const pb::Job& job);
 Json job_document(const JobView& view);
 Json acknowledgement_document(const JobView& view, const std::string& run);
 Json plan_document(const UploadPlan& plan, const Json& job);
+Json plan_document(const CutPlan& plan);
 Json parts_document(const StoredParts& parts);
 Json queue_counts(const std::vector<control::QueuePlace>& queue);
 Json protection_document(const store::Protection& protection);

@@ -190,6 +190,12 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
   submission.assembled = submission.matrix_parts && document.value("assembled", false);
   if (document.contains("fingerprint") && submission.matrix_of.empty())
     submission.fingerprint = parse_digest(document["fingerprint"]);
+  if (document.contains("cut_sha256")) {
+    pb::Coding& coding = submission.coding.emplace();
+    coding.set_cut_sha256(parse_digest(document["cut_sha256"]));
+    coding.set_sum(parse_digest(document.at("matrix_sum")));
+    coding.set_sent_bytes(std::max<Bytes>(0, integer_in(document, "sent_bytes", 0)));
+  }
   submission.user = document.value("user", "");
   submission.rereadable = document.value("rereadable", false);
   if (document.contains("label")) submission.label = document.value("label", "");

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/data_format.hpp"
+#include "farsolve/job.pb.h"
+
+// The oldest data format that can read a record. It is the record's stamp.
+namespace farsolve {
+
+inline Index least_format(const pb::StoredMatrix& matrix) {
+  return matrix.has_coding() ? format_of(Feature::coded_matrices) : kPlainFormat;
+}
+
+inline Index least_format(const pb::Job& job) {
+  const bool takes_slabs = std::ranges::any_of(job.uploads(), &pb::Upload::has_coding);
+  return takes_slabs ? format_of(Feature::coded_matrices) : least_format(job.matrix());
+}
+
+}  // namespace farsolve

@@ -1,0 +1,157 @@
+// Putting a coded matrix into an upload: its cut, and then its slabs. See codec/slabs/cut.hpp.
+//
+// An upload's bucket may hold raw parts beside them, from another sender of its run. Their names tell them
+// apart, the commit says which it means, and the others are its strays.
+
+#include "control/jobs/matrix_use.hpp"
+#include "core/api/job_id.hpp"
+#include "core/api/run.hpp"
+#include "core/probe.hpp"
+#include "matrix/manifest/cuts.hpp"
+#include "matrix/manifest/stored_parts.hpp"
+#include "node/ingest/upload_class.hpp"
+#include "node/ingest/uploads.hpp"
+#include "node/jobs/admission.hpp"
+#include "node/pieces/homes.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// A strip and a band of the usual size make 42,000 slabs of a matrix of order 250,000.
+constexpr Index kMostSlabs = kMostParts - 1;
+// However it is cut, or small clusters would fill the store's indices.
+constexpr Index kSlabsOfAnyMatrix = 256, kLeastSlabEntries = 64 * 1024;
+
+void check_count_of_slabs(const codec::Cut& cut) {
+  const Index most = std::min(kMostSlabs, kSlabsOfAnyMatrix + cut.n() * cut.n() / kLeastSlabEntries);
+  if (cut.slabs() <= most) return;
+  throw Failure(error(Code::invalid, "the cut has {} slabs, and a matrix with n = {} may have {}",
+                      cut.slabs(), cut.n(), most));
+}
+
+// Whoever knows the cut can forge a slab's Sum. So only its owner may make good what a matrix has lost.
+void check_may_send_again(const pb::Job& job) {
+  if (job.state() == pb::UPLOADING || owner_of(control::matrix_id_of(job)) == owner_of(job.id())) return;
+  throw Failure(error(Code::conflict, "job {} has another user's matrix, and takes no slabs", job.id()));
+}
+
+std::vector<Index> homes_of_strips(const Directory& directory, const std::string& bucket,
+                                   const pb::Upload& upload, const Settings& settings) {
+  const Bytes raw_size = upload.n() * parts_of(upload).row_size();
+  return deal_to_team(directory.workers(), in_strips(bucket, upload.coding().strips(), raw_size), settings);
+}
+
+}  // namespace
+
+bool Uploads::takes_slabs(const pb::Job& job, const pb::Upload& upload) const {
+  if (job.state() != pb::UPLOADING) return upload.has_coding();
+  return members_.may_write(Feature::coded_matrices) && !job.sent_in_pieces();
+}
+
+Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const Buffer& bytes) {
+  return capture([&] {
+    const MatrixParts& parts = of.parts;
+    check_shape({parts.n, 1, parts.dtype}).value();
+    if (digests_.digest_of(bytes) != digest)
+      throw Failure(error(Code::corrupt, "the cut does not have the digest given; send it again"));
+    Admitted to = admit(of.job_id, of.run, parts.n, parts.dtype, of.asked_at, of.may_leave);
+    if (to.job.state() != pb::UPLOADING && !to.listed.has_coding())
+      throw Failure(error(Code::conflict, "job {} has its matrix in raw parts", of.job_id));
+    if (!to.listed.has_coding() && !members_.may_write(Feature::coded_matrices))
+      throw Failure(error(Code::invalid, "this cluster takes no slabs before `farsolve upgrade finish`"));
+    const auto learned = capture([&] { return matrix::learn_cut(store_, bytes, parts.n, parts.dtype); });
+    if (!learned) throw Failure({Code::invalid, learned.error().message});
+    check_count_of_slabs(*learned->cut);
+
+    // It is stored before it is named, and with parity, since no slab can be read without it.
+    if (!to.listed.has_coding() || to.listed.coding().cut_sha256() == digest) {
+      check_may_send_again(to.job);
+      const Index index = matrix::count_slabs(learned->coding);
+      store_part(to, {.job_id = of.job_id, .index = index, .digest = digest, .bytes = bytes}, "cut", {});
+    }
+    if (!to.listed.has_coding()) {
+      const auto name_first = [&](pb::Upload& upload) {
+        if (!upload.has_coding()) *upload.mutable_coding() = learned->coding;
+      };
+      const std::uint64_t number = to.upload.number;
+      to = {update_if_open(of.job_id, number, [&](pb::Job& job) { change_upload(job, number, name_first); }),
+            number};
+      if (!to.listed.has_coding()) throw Failure(begun_again(of.job_id));
+      if (to.listed.coding().cut_sha256() == digest) cut_relay_.announce(bytes, parts.n, parts.dtype);
+    }
+    return CutPlan{to.listed.coding().cut_sha256(), takers(members_),
+                   homes_of_strips(members_, to.bucket("matrix"), to.listed, settings_)};
+  });
+}
+
+Result<Buffer> Uploads::cut_of(const std::string& id, const std::string& run) {
+  return capture([&] {
+    members_.quorum().check().value();
+    const pb::Job job = table_.get(id).value();
+    refuse_if_spent(job);
+    const Admitted in(job, upload_for(job, run)->number());
+    if (!in.listed.has_coding())
+      throw Failure(error(Code::not_found, "The upload of job {} has no cut.", id));
+    const auto bytes = capture([&] {
+      return matrix::read_cut_bytes(store_, in.bucket("matrix"), in.listed.coding(), in.listed.n(),
+                                    in.listed.dtype());
+    });
+    return bytes ? bytes.value() : throw Failure(without_cut(in, bytes.error()));
+  });
+}
+
+// The slabs of an open upload are of no use without their cut, which a sender that resumes does not have.
+Error Uploads::without_cut(const Admitted& in, const Error& problem) {
+  if (problem.code != Code::not_found) return {Code::unavailable, problem.message};
+  if (in.job.state() == pb::UPLOADING) probe("node.cut_lost"), abort(in.job.id(), in.upload.number).value();
+  return error(Code::not_found, "The cut of job {} is lost.", in.job.id());
+}
+
+Uploads::Admitted Uploads::admit_slab(const Part& slab, const Digest& cut) {
+  const MatrixParts parts = slab.shape.parts();
+  Admitted to = admit(slab.job_id, slab.run, parts.n, parts.dtype, slab.asked_at, slab.may_leave,
+                      [&](const pb::Upload& upload) { return upload.coding().cut_sha256() == cut; });
+  check_may_send_again(to.job);
+  if (to.listed.has_coding() && to.listed.coding().cut_sha256() == cut) return to;
+  if (to.job.state() != pb::UPLOADING)
+    throw Failure(error(Code::conflict, "job {} has its matrix in other parts", slab.job_id));
+  throw Failure(error(Code::not_found, "There is no upload with that cut in job {}.", slab.job_id));
+}
+
+Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum, const std::string& home_site,
+                         bool* parity_deferred) {
+  return capture([&] {
+    check_shape(slab.shape).value();
+    const auto stated = codec::Sum::decode(sum);
+    if (!stated) throw Failure(error(Code::invalid, "sum is not a sum of entries"));
+    const Admitted to = admit_slab(slab, cut_sha256);
+    const pb::Upload& upload = to.listed;
+    const std::string bucket = to.bucket("matrix");
+    const auto read = capture(
+        [&] { return matrix::read_cut(store_, bucket, upload.coding(), upload.n(), upload.dtype()); });
+    if (!read) throw Failure(without_cut(to, read.error()));
+    const std::shared_ptr<const codec::Cut>& cut = read.value();
+    check_index(slab.index, cut->slabs());
+    const InClass in_class(class_of_upload(to.upload.parts, to.job));
+    check_bytes(slab, "A");
+
+    const std::vector<Member> workers = takers(members_);
+    const std::vector<Index> homes = homes_of_strips(members_, bucket, upload, settings_);
+    const auto chosen = std::ranges::find(workers, slab.home, &Member::name);
+    const Member& home =
+        chosen != workers.end() ? *chosen : workers[homes[cut->strip_of(slab.index) % homes.size()]];
+    const Bytes matrix_size = upload.n() * to.upload.parts.row_size();
+    greeter_.note_part(workers, members_.self().name, matrix_size);
+
+    if (slab_check_.check(cut, slab.index, slab.bytes, stated.value()).looks_rounded) note_rounding(to);
+    slab.digest = matrix::StoredPart::slab(sum, slab.bytes.size(), slab.digest).block;
+    const store::Redundancy redundancy = store_part(to, slab, "matrix", Home::of(home, home_site));
+    probe("node.slab_stored");
+    if (home.name == members_.self().name && redundancy != store::Redundancy::full)
+      warmer_.note_part({bucket, slab.index, slab.digest}, matrix_size / std::ssize(workers));
+    meter_.note_part(slab.job_id, cut->raw_size(slab.index));
+    if (parity_deferred) *parity_deferred = redundancy != store::Redundancy::full;
+  });
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,246 @@
+// A job is its numbers, whether they come in slabs or in raw parts.
+
+#include "node/jobs/record_format.hpp"
+#include "tests/simulation/coded_matrix.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using simulation::CodedMatrix;
+
+constexpr Index kOrder = 256;
+
+Buffer numbers_of(const System& system) {
+  std::vector<Buffer> parts;
+  for (const Part& part : system.parts) parts.push_back(part.bytes);
+  return concatenate(parts);
+}
+
+// Half of its entries are zeros, so that its slabs have several forms.
+System sparse_system(const std::string& id, examples::Seed seed) {
+  System system(id, kOrder, seed);
+  for (Part& part : system.parts) {
+    for (double& number : part.bytes.as<double>())
+      number = std::bit_cast<std::uint64_t>(number) % 7 < 3 ? 0 : number;
+    (*system.submission.matrix_parts)[part.index] = part.digest = sha256(part.bytes.view());
+  }
+  return system;
+}
+
+CodedMatrix code(const System& system, std::uint64_t seed = 1) {
+  return {numbers_of(system), CodedMatrix::random_cut("job", kOrder, pb::FLOAT64, 9, seed)};
+}
+
+class CodedUpload : public testing::Test {
+ protected:
+  UploadPlan open(const System& of) {
+    const Submission& submission = of.submission;
+    return cluster
+        .at("a1",
+            [&](Worker& w) {
+              return w.uploads().create(submission.job_id, submission.shape, {}, {}, {},
+                                        {.run = submission.run});
+            })
+        .value();
+  }
+
+  Result<CutPlan> put_cut(const System& of, const Buffer& cut) {
+    return cluster.at("b1", [&](Worker& w) {
+      return w.uploads().put_cut({of.submission.job_id, {kOrder}, of.submission.run}, sha256(cut.view()),
+                                 cut);
+    });
+  }
+
+  Status put_slab(const System& of, const Digest& cut, Index index, const Buffer& bytes, const Digest& sum) {
+    const Part slab{of.submission.job_id, {kOrder}, index, sha256(bytes.view()), bytes, of.submission.run};
+    return cluster.at(index % 2 ? "c1" : "d2",
+                      [&](Worker& w) { return w.uploads().put_slab(slab, cut, sum); });
+  }
+
+  void send(const System& of, const CodedMatrix& a, int form = 0) {
+    open(of), put_cut(of, a.cut_bytes()).value();
+    for (Index i = 0; i < a.cut().slabs(); ++i)
+      put_slab(of, a.cut_sha256(), i, a.slab(i, form), a.sum(i)).value();
+    cluster.at("a1", [&](Worker& w) { return w.uploads().put_rhs_part(of.rhs); }).value();
+  }
+
+  Result<pb::Job> commit(System of, const CodedMatrix& a) {
+    return a.name_in(of.submission), cluster.commit("a2", of);
+  }
+
+  std::vector<Digest> listed(const Digest& cut) {
+    const auto stored =
+        cluster.at("b1", [&](Worker& w) { return w.uploads().stored_parts("job", {}, {}, cut); });
+    std::vector<Digest> digests;
+    for (const store::BlockId& part : stored->matrix) digests.push_back(part.digest);
+    return digests;
+  }
+
+  std::vector<store::Holding> blocks() {
+    return cluster.at("a1", [](Worker& w) { return w.store().inventory(bucket_of(w, "matrix", "job")); })
+        .value();
+  }
+
+  const System system = sparse_system("job", 1).in_run("run"), other = sparse_system("job", 2).in_run("run");
+  const CodedMatrix coded = code(system);
+  Cluster cluster{1};
+};
+
+TEST_F(CodedUpload, IsAcknowledgedWithAllItsSlabsAndItsCutProtected) {
+  cluster.run([&] {
+    EXPECT_TRUE(open(system).takes_slabs);
+    send(system, coded);
+    const pb::Job job = commit(system, coded).value();
+    EXPECT_TRUE(control::is_acknowledged(job));
+    EXPECT_EQ(format_of_record(record_bytes(job, 0)), format_of(Feature::coded_matrices));
+    Bytes size = 0;
+    ASSERT_EQ(std::ssize(blocks()), coded.cut().slabs() + 1);
+    for (const store::Holding& block : blocks()) size += block.protected_fully ? block.size : 0;
+    EXPECT_EQ(job.matrix().coding().stored_bytes(), size);
+    EXPECT_LT(size, kOrder * kOrder * kNumberBytes);
+    EXPECT_EQ(open(system).upload.coding().cut_sha256(), coded.cut_sha256());
+  });
+}
+
+TEST_F(CodedUpload, KeepsItsFirstCutForASenderThatResumes) {
+  cluster.run([&] {
+    send(system, coded);
+    const CodedMatrix second = code(system, 2);
+    EXPECT_EQ(put_cut(system, second.cut_bytes())->cut_sha256, coded.cut_sha256());
+    EXPECT_EQ(put_slab(system, second.cut_sha256(), 0, second.slab(0), second.sum(0)).error().code,
+              Code::not_found);
+    EXPECT_EQ(commit(system, second).error().code, Code::corrupt);
+    const auto cut =
+        cluster.at("c2", [&](Worker& w) { return w.uploads().cut_of("job", system.submission.run); });
+    EXPECT_EQ(cut->view(), coded.cut_bytes().view());
+    Submission named;
+    coded.name_in(named);
+    EXPECT_EQ(listed(coded.cut_sha256()), named.matrix_parts);
+    EXPECT_TRUE(listed({}).empty());
+  });
+}
+
+TEST_F(CodedUpload, ConfirmsNoSlabThatItCannotReadOrThatHasOtherNumbers) {
+  cluster.run([&] {
+    open(system), put_cut(system, coded.cut_bytes()).value();
+    const auto refusal = [&](Index index, const Buffer& bytes, const Digest& sum) {
+      const Error problem = put_slab(system, coded.cut_sha256(), index, bytes, sum).error();
+      EXPECT_EQ(problem.code, Code::invalid);
+      return problem.message;
+    };
+    const Buffer bytes = coded.slab(0);
+    EXPECT_TRUE(refusal(0, code(other).slab(0), coded.sum(0)).ends_with("do not have the sum given"));
+    EXPECT_TRUE(refusal(0, bytes.slice(0, bytes.size() - 1), coded.sum(0)).starts_with("Slab 0"));
+    EXPECT_TRUE(refusal(coded.cut().slabs(), bytes, coded.sum(0)).starts_with("there is no part"));
+
+    const Buffer numbers = numbers_of(system);
+    const Index row = coded.cut().rows().cluster(1)[2];
+    numbers.as<double>()[row * kOrder + 77] = std::numeric_limits<double>::infinity();
+    const CodedMatrix infinite(numbers, coded.cut());
+    EXPECT_EQ(refusal(1, infinite.slab(1), infinite.sum(1)),
+              not_finite("A", numbers.as<double>()[row * kOrder + 77], row, 77).message);
+    EXPECT_EQ(blocks().size(), 1);
+  });
+}
+
+TEST_F(CodedUpload, RefusesACutThatIsDamagedOrHasTooManySlabs) {
+  cluster.run([&] {
+    open(system);
+    const Buffer cut = coded.cut_bytes();
+    EXPECT_EQ(put_cut(system, cut.slice(0, cut.size() - 1)).error().code, Code::invalid);
+    const auto of_rows = CodedMatrix::random_cut("job", 600, pb::FLOAT64, 600, 1).encode();
+    const auto put = [&](Worker& w) {
+      w.uploads().create("large", {600}).value();
+      return w.uploads().put_cut({"large", {600}}, sha256(of_rows), Buffer::copy_of(of_rows));
+    };
+    EXPECT_TRUE(cluster.at("a1", put).error().message.starts_with("the cut has 600 slabs"));
+  });
+}
+
+// As when the sender has gathered rows by another order than its cut states.
+TEST_F(CodedUpload, IsRefusedIfItsSlabsDoNotAddUpToWhatWasRead) {
+  cluster.run([&] {
+    send(system, coded);
+    System misread = system;
+    code(other).name_in(misread.submission);
+    const Digest sum = misread.submission.coding->sum();
+    coded.name_in(misread.submission), misread.submission.coding->set_sum(sum);
+    EXPECT_EQ(cluster.commit("a1", misread).error().code, Code::invalid);
+  });
+}
+
+TEST_F(CodedUpload, TakesEitherFormOfASlab) {
+  cluster.run([&] {
+    send(system, coded, 0), send(system, coded, 1);
+    ASSERT_GT(std::ssize(blocks()), coded.cut().slabs() + 1);
+    EXPECT_EQ(std::ssize(listed(coded.cut_sha256())), coded.cut().slabs() + 1);
+    EXPECT_TRUE(commit(system, coded));
+  });
+}
+
+TEST_F(CodedUpload, MayFollowARawOneInItsRunWhosePartsAreThenErased) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value(), send(system, coded);
+    EXPECT_TRUE(commit(system, coded)->matrix().has_coding());
+    EXPECT_TRUE(world::eventually([&] { return std::ssize(blocks()) == coded.cut().slabs() + 1; }));
+  });
+}
+
+TEST_F(CodedUpload, MayBeFollowedByARawOneInItsRun) {
+  cluster.run([&] {
+    send(other, code(other)), cluster.upload("a1", system).value();
+    System unnamed = system;
+    unnamed.submission.matrix_parts.reset();
+    EXPECT_EQ(cluster.commit("a1", unnamed)->input_digest(),
+              input_digest(system.submission, manifest_of("job", *system.submission.matrix_parts)));
+    EXPECT_TRUE(cluster.result("a1", "job"));
+    EXPECT_FALSE(open(system).takes_slabs);
+  });
+}
+
+TEST_F(CodedUpload, IsTheSameJobInAnotherCutOrInRawPartsAndNoOtherNumbersAre) {
+  cluster.run([&] {
+    send(system, coded);
+    const Digest input = commit(system, coded)->input_digest();
+    EXPECT_EQ(commit(system, code(system, 2))->input_digest(), input);
+    EXPECT_EQ(cluster.commit("c1", system)->input_digest(), input);
+
+    System one_bit_off = system;
+    Part& last = one_bit_off.parts.back();
+    last.bytes = Buffer::copy_of(last.bytes.view()), last.bytes.as<std::uint64_t>().back() ^= 1;
+    one_bit_off.submission.matrix_parts->back() = sha256(last.bytes.view());
+    EXPECT_EQ(cluster.commit("c1", one_bit_off).error().code, Code::conflict);
+    for (const std::uint64_t seed : {1, 2})
+      EXPECT_EQ(commit(one_bit_off, code(one_bit_off, seed)).error().code, Code::conflict);
+  });
+}
+
+TEST_F(CodedUpload, IsHeldToTheSharesOfSendersThatComeLate) {
+  cluster.run([&] {
+    send(system, coded), commit(system, coded).value();
+    const auto compare = [&](const System& of) {
+      pb::Share share;
+      share.add_parts(3), share.add_parts(17);
+      share.set_digest(sha256(of.parts[3].digest + of.parts[17].digest));
+      return cluster.at("b2", [&](Worker& w) { return w.uploads().compare({"job", {kOrder}}, share); });
+    };
+    EXPECT_TRUE(compare(system));
+    EXPECT_EQ(compare(other).error().code, Code::conflict);
+  });
+}
+
+TEST_F(CodedUpload, ThatMeetsARawJobGoesByTheFingerprintOrElseIsToldToBeginAgain) {
+  cluster.run([&] {
+    System printed = system;
+    printed.submission.fingerprint = sha256("its entries");
+    cluster.upload("a1", printed).value();
+    const Digest input = cluster.commit("a1", printed)->input_digest();
+    EXPECT_EQ(commit(printed, coded)->input_digest(), input);
+    EXPECT_EQ(commit(system, coded).error().code, Code::corrupt);
+    EXPECT_EQ(put_cut(system, coded.cut_bytes()).error().code, Code::conflict);
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
