@@ -1,6 +1,7 @@
 #include "matrix/shared_scan.hpp"
 
 #include "core/probe.hpp"
+#include "matrix/part_products.hpp"
 
 namespace farsolve::matrix {
 namespace {
@@ -103,18 +104,8 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
   std::vector<numeric::View<const E>> xs;
   for (const auto& product : group.products)
     xs.push_back(numeric::Matrix<E>(product->x, shape.n, product->x.size() / shape.row_size()));
-  std::vector<Buffer> stored, results;
-  std::vector<numeric::PlacedRows<E>> blocks;
-  std::vector<numeric::ProductViews<E>> sums;
-  for (const Part& part : group.parts) {
-    blocks.push_back({shape.start(part.index), rows_.rows_in<E>(stored.emplace_back(rows_.read(part)))});
-    for (const numeric::View<const E>& x : xs) {
-      const Index rows = shape.rows_in(part.index);
-      sums.push_back(sums_in<E>(results.emplace_back(Buffer::allocate(rows * x.cols * kSumBytes<E>)), rows));
-    }
-  }
   const bool only_signed = std::ranges::all_of(group.products, &Product::only_signed);
-  offload(Lane::compute, [&] { numeric::multiply_together<E>(scaling, blocks, xs, sums, only_signed); });
+  const std::vector<Buffer> results = multiply_together<E>(rows_, group.parts, scaling, xs, only_signed);
   for (auto result = results.begin(); const Part& part : group.parts) {
     for (const auto& product : group.products) product->results[part.index] = *result++;
   }

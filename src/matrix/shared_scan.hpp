@@ -21,7 +21,7 @@ class SharedScan {
   // The parts of `rows` do not matter. It must outlive this.
   SharedScan(const Rows& rows, Index threads, Bytes memory);
 
-  // By part: its rows of R·A·X, followed by those of R·|A|·|X|. All callers have one scaling. Waits in a
+  // By part, as in part_products.hpp. All callers have one scaling. Waits in a
   // fiber, and throws Failure. It waits for its company first.
   template <numeric::Entry E>
   std::map<Index, Buffer> multiply(std::span<const Part> parts, const numeric::Scaling& scaling,

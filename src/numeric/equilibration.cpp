@@ -85,17 +85,38 @@ int exponent_of(Wide magnitude) {
 
 }  // namespace
 
-struct Equilibration::RowSizes : Magnitudes {};
+RowMagnitudes::Row RowMagnitudes::Row::of(std::span<const double> numbers) {
+  constexpr int kHeadroom = 64;
+  const auto [largest, smallest, sum] = magnitudes_of(numbers);
+  return {largest, smallest == 0 ? kInfinity : smallest,
+          std::isfinite(sum)
+              ? sum
+              : std::ldexp(Wide(magnitudes_of(numbers, power_of_two(-kHeadroom)).sum), kHeadroom)};
+}
+
+void RowMagnitudes::Row::add(const Row& other) {
+  largest = std::bit_cast<double>(std::max(magnitude_bits(largest), magnitude_bits(other.largest)));
+  smallest = std::min(smallest, other.smallest);
+  sum += other.sum;
+}
+
+template <Entry E>
+void RowMagnitudes::add(RowBlock<E> tile) {
+  require(tile.rows == std::ssize(rows_), "a tile has all the rows");
+  for (Index i = 0; i < tile.rows; ++i) rows_[i].add(Row::of(as_reals(tile.row(i))));
+}
+
+void RowMagnitudes::add(const RowMagnitudes& other) {
+  require(other.rows_.size() == rows_.size(), "the magnitudes are of the same rows");
+  for (std::size_t i = 0; i < rows_.size(); ++i) rows_[i].add(other.rows_[i]);
+}
 
 Equilibration::Equilibration(Index n, RowNorm row_norm)
     : n_(n), row_norm_(row_norm), col_max_(n), col_sum_(n) {}
 
 template <Entry E>
 std::vector<int> Equilibration::add(Index first_row, RowBlock<E> block) {
-  add_to_each<E>(std::array{this}, first_row, block, Count::in);
-  std::vector<int> exponents;
-  for (const Row& row : std::span(rows_).last(block.rows)) exponents.push_back(row.exponent);
-  return exponents;
+  return add_to_each<E>(std::array{this}, first_row, block, Count::in);
 }
 
 template <Entry E>
@@ -103,68 +124,97 @@ void Equilibrations::add(Index first_row, RowBlock<E> block, Count count) {
   Equilibration::add_to_each<E>(std::array{&by_largest, &by_sum}, first_row, block, count);
 }
 
-#define INSTANTIATE(E)                                              \
-  template std::vector<int> Equilibration::add(Index, RowBlock<E>); \
+std::vector<int> Equilibration::begin(std::span<const Index> rows, const RowMagnitudes& magnitudes) {
+  require(rows.size() == magnitudes.rows_.size(), "every row has been measured");
+  open_.clear();
+  std::vector<int> exponents;
+  for (std::size_t i = 0; i < rows.size(); ++i)
+    begin_row(rows[i], magnitudes.rows_[i], Count::in), exponents.push_back(open_.back().exponent);
+  return exponents;
+}
+
+template <Entry E>
+void Equilibration::add_tile(Index first_col, RowBlock<E> tile) {
+  require(tile.rows == std::ssize(open_) && first_col + tile.n <= n_,
+          "a tile is of the rows that were begun");
+  for (Index i = 0; i < tile.rows; ++i) add_entries(open_[i], first_col, tile.row(i));
+}
+
+#define INSTANTIATE(E)                                                                                      \
+  template std::vector<int> Equilibration::add_to_each(std::span<Equilibration* const>, Index, RowBlock<E>, \
+                                                       Count);                                              \
+  template void RowMagnitudes::add(RowBlock<E>);                                                            \
+  template void Equilibration::add_tile(Index, RowBlock<E>);                                                \
+  template std::vector<int> Equilibration::add(Index, RowBlock<E>);                                         \
   template void Equilibrations::add(Index, RowBlock<E>, Count);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 template <Entry E>
-void Equilibration::add_to_each(std::span<Equilibration* const> all, Index first_row, RowBlock<E> block,
-                                Count count) {
-  struct Task {
-    Equilibration* to;
-    std::span<const E> row;
-    double scale, sum = 0;
-  };
+std::vector<int> Equilibration::add_to_each(std::span<Equilibration* const> all, Index first_row,
+                                            RowBlock<E> block, Count count) {
   constexpr Index kRowsAtOnce = 8;
+  std::vector<int> exponents;
   for (Index first = 0; first < block.rows; first += kRowsAtOnce) {
-    std::vector<Task> tasks;
-    for (Index i = first; i < std::min(first + kRowsAtOnce, block.rows); ++i) {
-      const RowSizes sizes{magnitudes_of(as_reals(block.row(i)))};
+    const Index end = std::min(first + kRowsAtOnce, block.rows);
+    for (Equilibration* const to : all) to->open_.clear();
+    for (Index i = first; i < end; ++i) {
+      const auto sizes = RowMagnitudes::Row::of(as_reals(block.row(i)));
       for (Equilibration* const to : all) {
-        require(block.n == to->n_ && is_below(first_row + i, to->n_), "the rows are in the matrix");
-        if (const double scale = to->begin_row(first_row + i, block.row(i), sizes, count); scale != 0)
-          tasks.push_back({to, block.row(i), scale});
+        require(block.n == to->n_, "the rows are the matrix's");
+        to->begin_row(first_row + i, sizes, count);
       }
+      exponents.push_back(all[0]->open_.back().exponent);
     }
     for (Index j = 0; j < block.n; j += kColumnsAtOnce) {
-      for (Task& task : tasks) {
-        task.sum += accumulate(task.row.subspan(j, std::min(kColumnsAtOnce, block.n - j)), task.scale,
-                               &task.to->col_max_[j], &task.to->col_sum_[j]);
+      for (Index i = first; i < end; ++i) {
+        for (Equilibration* const to : all)
+          to->add_entries(to->open_[i - first], j,
+                          block.row(i).subspan(j, std::min(kColumnsAtOnce, block.n - j)));
       }
     }
-    for (const Task& task : tasks)
-      task.to->norm_inf_ = std::max(task.to->norm_inf_, Wide(task.sum) / std::abs(task.scale));
   }
+  return exponents;
 }
 
-// Returns the scale with which accumulate() is to add the row to the columns, or zero if that is done.
-template <Entry E>
-double Equilibration::begin_row(Index index, std::span<const E> row, const RowSizes& sizes, Count count) {
+void Equilibration::count_row(Row row, Count count) {
+  if (count == Count::in) rows_.push_back(row);
+  if (count == Count::out) std::erase_if(rows_, [&](const Row& one) { return one.index == row.index; });
+}
+
+void Equilibration::begin_row(Index index, const RowMagnitudes::Row& sizes, Count count) {
+  require(is_below(index, n_), "a row is in the matrix");
   const bool is_flawed = sizes.largest == 0 || !std::isfinite(sizes.largest);
   int exponent = is_flawed ? 0 : -std::ilogb(sizes.largest);
-  if (!is_flawed && row_norm_ == RowNorm::sum && is_ordinary(exponent)) {
-    const double scale = power_of_two(exponent);
-    exponent -=
-        std::ilogb(std::isfinite(sizes.sum) ? sizes.sum * scale : magnitudes_of(as_reals(row), scale).sum);
-  }
-  if (count == Count::in) rows_.push_back({index, exponent});
-  if (count == Count::out) std::erase_if(rows_, [&](const Row& one) { return one.index == index; });
+  if (!is_flawed && row_norm_ == RowNorm::sum && is_ordinary(exponent))
+    exponent -= std::ilogb(double(sizes.sum * power_of_two(exponent)));
+  count_row({index, exponent}, count);
   if (is_flawed) {
     Index& first = sizes.largest == 0 ? zero_row_ : nonfinite_row_;
     first = first_of(first, index);
-    return 0;
   }
-  const Wide scale = wide_power_of_two(exponent), sign = count == Count::in ? 1 : -1;
-  if (is_ordinary(exponent) && sizes.smallest * scale >= kFaint) return double(sign * scale);
-  Wide sum = 0;
-  for (Index j = 0; j < n_; ++j) {
-    const Wide magnitude = modulus(widened(row[j])) * scale;
-    add_to_column(j, {larger_part(row[j]) * scale, sign * magnitude});
-    sum += magnitude;
+  const bool is_plain = is_ordinary(exponent) && sizes.smallest * wide_power_of_two(exponent) >= kFaint;
+  open_.push_back({exponent,
+                   is_flawed  ? OpenRow::flawed
+                   : is_plain ? OpenRow::plain
+                              : OpenRow::extreme,
+                   count == Count::in ? 1.0 : -1.0});
+}
+
+template <Entry E>
+void Equilibration::add_entries(OpenRow& row, Index first_col, std::span<const E> entries) {
+  if (row.kind == OpenRow::flawed) return;
+  const Wide scale =
+      row.kind == OpenRow::plain ? power_of_two(row.exponent) : wide_power_of_two(row.exponent);
+  if (row.kind == OpenRow::plain) {
+    row.sum += accumulate(entries, row.sign * double(scale), &col_max_[first_col], &col_sum_[first_col]);
+  } else {
+    for (Index j = first_col; const E& entry : entries) {
+      const Wide magnitude = modulus(widened(entry)) * scale;
+      add_to_column(j++, {larger_part(entry) * scale, row.sign * magnitude});
+      row.sum += magnitude;
+    }
   }
-  norm_inf_ = std::max(norm_inf_, sum / scale);
-  return 0;
+  norm_inf_ = std::max(norm_inf_, row.sum / scale);
 }
 
 void Equilibration::add_to_column(Index j, Column more) {
@@ -182,6 +232,19 @@ Equilibration::Column Equilibration::column(Index j) const {
   return {std::max<Wide>(col_max_[j], faint.max), col_sum_[j] + faint.sum};
 }
 
+void Equilibration::add(const Equilibration& other, std::span<const Index> columns, Count count) {
+  require(other.n_ == n_ && std::ssize(columns) == n_, "the equilibrations are of one matrix");
+  const double sign = count == Count::in ? 1 : -1;
+  for (const Row& row : other.rows_) count_row(row, count);
+  for (Index j = 0; j < n_; ++j) {
+    col_max_[columns[j]] = std::max(col_max_[columns[j]], other.col_max_[j]);
+    col_sum_[columns[j]] += sign * other.col_sum_[j];
+  }
+  for (Index j = 0; const Column& faint : other.faint_)
+    add_to_column(columns[j++], {faint.max, sign * faint.sum});
+  add_whole_of(other);
+}
+
 void Equilibration::add(const Equilibration& other, Index first) {
   require(is_below(first, n_ - other.n_ + 1), "the equilibrations are of one matrix");
   for (const Row& row : other.rows_) rows_.push_back({first + row.index, row.exponent});
@@ -190,6 +253,10 @@ void Equilibration::add(const Equilibration& other, Index first) {
     col_sum_[first + j] += other.col_sum_[j];
   }
   for (Index j = first; const Column& faint : other.faint_) add_to_column(j++, faint);
+  add_whole_of(other);
+}
+
+void Equilibration::add_whole_of(const Equilibration& other) {
   norm_inf_ = std::max(norm_inf_, other.norm_inf_);
   zero_row_ = first_of(zero_row_, other.zero_row_);
   nonfinite_row_ = first_of(nonfinite_row_, other.nonfinite_row_);

@@ -55,13 +55,49 @@ enum class RowNorm { largest, sum };
 // Whether rows are added, or taken out again. They then stay in the columns' maxima.
 enum class Count { in, out };
 
+// What decides the scales of some rows, which come in tiles.
+class RowMagnitudes {
+ public:
+  explicit RowMagnitudes(Index rows = 0) : rows_(rows) {}
+  template <Entry E>
+  void add(RowBlock<E> tile);
+  // Of the same rows, in other columns.
+  void add(const RowMagnitudes& other);
+
+ private:
+  friend class Equilibration;
+
+  // Of its real numbers.
+  struct Row {
+    double largest = 0;           // NaN if there is one
+    double smallest = kInfinity;  // of those that are not zero
+    Wide sum = 0;
+
+    static Row of(std::span<const double> numbers);
+    void add(const Row& other);
+  };
+
+  std::vector<Row> rows_;
+};
+
 // What one pass over some of A's rows learns. Equilibrations of all rows together give the Scaling.
 class Equilibration {
  public:
   explicit Equilibration(Index n, RowNorm row_norm = RowNorm::largest);
+  RowNorm row_norm() const { return row_norm_; }
   // Returns the rows' exponents.
   template <Entry E>
   std::vector<int> add(Index first_row, RowBlock<E> block);
+  // The same for several, from one reading of each row. Returns the exponents in the first.
+  template <Entry E>
+  static std::vector<int> add_to_each(std::span<Equilibration* const> all, Index first_row, RowBlock<E> block,
+                                      Count count);
+  // Rows that come in tiles. `begin` returns their exponents, and the tiles then bring each column once.
+  std::vector<int> begin(std::span<const Index> rows, const RowMagnitudes& magnitudes);
+  template <Entry E>
+  void add_tile(Index first_col, RowBlock<E> tile);
+  // Column j of the other is column columns[j] of this.
+  void add(const Equilibration& other, std::span<const Index> columns, Count count);
   // It may be a slice, which begins at `first`.
   void add(const Equilibration& other, Index first = 0);
   // Throws Failure unless every row has been added.
@@ -77,12 +113,16 @@ class Equilibration {
   static Equilibration decode(Index n, const Buffer& bytes);
 
  private:
-  friend struct Equilibrations;
-
-  struct RowSizes;
   struct Row {
     Index index;
     int exponent;
+  };
+  // A row whose entries are being added.
+  struct OpenRow {
+    int exponent;
+    enum { flawed, plain, extreme } kind;
+    double sign;
+    Wide sum = 0;  // so far, of its moduli in R·A
   };
   // Of the magnitudes in one column of R·A.
   struct Column {
@@ -90,17 +130,19 @@ class Equilibration {
     Wide sum = 0;
   };
 
+  void begin_row(Index index, const RowMagnitudes::Row& sizes, Count count);
   template <Entry E>
-  static void add_to_each(std::span<Equilibration* const> all, Index first_row, RowBlock<E> block,
-                          Count count);
-  template <Entry E>
-  double begin_row(Index index, std::span<const E> row, const RowSizes& sizes, Count count);
+  void add_entries(OpenRow& row, Index first_col, std::span<const E> entries);
+  void count_row(Row row, Count count);
+  // Its norm and its flaws.
+  void add_whole_of(const Equilibration& other);
   void add_to_column(Index j, Column more);
   Column column(Index j) const;
 
   Index n_;
   RowNorm row_norm_;
   std::vector<Row> rows_;
+  std::vector<OpenRow> open_;
   std::vector<double> col_max_;
   std::vector<double> col_sum_;
   std::vector<Column> faint_;  // what would underflow in those two; empty until there is any

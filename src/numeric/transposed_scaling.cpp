@@ -16,11 +16,11 @@ int exponent_of(Wide magnitude) { return std::isnormal(magnitude) ? std::ilogb(m
 }  // namespace
 
 template <Entry E>
-void ColumnSizes::add(RowBlock<E> block, std::span<const int> exponents) {
-  require(block.n == std::ssize(sums_), "the rows are in the matrix");
+void ColumnSizes::add(RowBlock<E> block, std::span<const int> exponents, Index first_col) {
+  require(first_col + block.n <= std::ssize(sums_), "the rows are in the matrix");
   for (Index i = 0; i < block.rows; ++i) {
     const Wide scale = wide_power_of_two(exponents.empty() ? 0 : exponents[i]);
-    for (Index j = 0; const E entry : block.row(i)) {
+    for (Index j = first_col; const E entry : block.row(i)) {
       largest_[j] = std::max(largest_[j], larger_part(entry) * scale);
       sums_[j++] += modulus(widened(entry)) * scale;
     }
@@ -59,7 +59,7 @@ Buffer ColumnSizes::encode() const {
 }
 
 ColumnSizes ColumnSizes::decode(Index n, const Buffer& bytes) {
-  validate(bytes.size() == 2 * n * Bytes(sizeof(double)), "every column has its size");
+  validate(bytes.size() == n * kEncodedBytes, "every column has its size");
   const Matrix<double> numbers(bytes, 2, n);
   ColumnSizes sizes(n);
   for (Index j = 0; j < n; ++j) {
@@ -69,6 +69,13 @@ ColumnSizes ColumnSizes::decode(Index n, const Buffer& bytes) {
     sizes.sums_[j] = sizes.largest_[j] * sum;
   }
   return sizes;
+}
+
+void RowSize::add(const RowSize& other) {
+  if (other.sum == 0) return;
+  const Index least = sum == 0 ? other.exponent : std::min(exponent, other.exponent);
+  *this = {least,
+           std::ldexp(sum, int(least - exponent)) + std::ldexp(other.sum, int(least - other.exponent))};
 }
 
 void RowSize::check() const {
@@ -119,7 +126,7 @@ TransposedScaling TransposedScaling::of(RowBlock<E> a) {
 }
 
 #define INSTANTIATE(E)                                                         \
-  template void ColumnSizes::add(RowBlock<E>, std::span<const int>);           \
+  template void ColumnSizes::add(RowBlock<E>, std::span<const int>, Index);    \
   template void measure_rows(const Scaling&, RowBlock<E>, std::span<RowSize>); \
   template TransposedScaling TransposedScaling::of(RowBlock<E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)

@@ -10,9 +10,9 @@ namespace farsolve::numeric {
 class ColumnSizes {
  public:
   explicit ColumnSizes(Index n) : largest_(n), sums_(n) {}
-  // Each row is first multiplied by 2^exponent, if there are exponents.
+  // Each row is first multiplied by 2^exponent, if there are exponents. The block may be a tile.
   template <Entry E>
-  void add(RowBlock<E> block, std::span<const int> exponents = {});
+  void add(RowBlock<E> block, std::span<const int> exponents = {}, Index first_col = 0);
   void add(const ColumnSizes& other);
 
   // Of A: it leaves the rows alone, and brings each column's largest entry into [1, 2).
@@ -21,6 +21,8 @@ class ColumnSizes {
   // The same, once the columns are scaled.
   double scaled_norm1() const;
 
+  // So many bytes for each column in turn.
+  static constexpr Bytes kEncodedBytes = 2 * sizeof(double);
   Buffer encode() const;
   // Throws Failure if the bytes are not of n finite columns.
   static ColumnSizes decode(Index n, const Buffer& bytes);
@@ -37,6 +39,8 @@ struct RowSize {
 
   // Throws Failure unless it is of a finite row that is not all zeros.
   void check() const;
+  // Of the same row, in other columns. Either may be all zeros.
+  void add(const RowSize& other);
   int exponent_by_sum() const { return int(exponent) - std::ilogb(sum); }
 };
 

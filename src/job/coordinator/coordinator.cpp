@@ -87,7 +87,7 @@ class Coordinator {
     if (!may_go_alone_ || !job.has_reserved_for() || job.reserved_for() != pb::DENSE ||
         job.has_provisional() || job.allocation_size() != 1 || job.allocation(0) != self)
       return false;
-    const auto parts = locate_parts(services_, job, {.all_others = true});
+    const auto parts = locate_blocks(services_, job, {.all_others = true});
     return std::ranges::none_of(parts, [](const wire::StoredBlock& part) { return part.holders().empty(); });
   }
 
@@ -148,7 +148,7 @@ class Coordinator {
     Seconds roll_call{};
     Result<pb::PatchHolders> patch_holders = pb::PatchHolders();
     const auto find_parts = [&] {
-      parts = capture([&] { return locate_parts(services_, job, carried_.exclusions); });
+      parts = capture([&] { return locate_blocks(services_, job, carried_.exclusions); });
     };
     const auto locate = [&] {
       if (!job.matrix().has_patched()) return find_parts();
@@ -169,8 +169,7 @@ class Coordinator {
         Wait::over)
       return;
     referee_.keep_to_fit(job, worker_group);
-    const Input input(std::move(parts).value(), worker_group, job.matrix().has_computed(),
-                      patch_holders.value());
+    const Input input(services_, job, std::move(parts).value(), worker_group, patch_holders.value());
     std::optional<pb::Attempt> fresh;
     if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);
     if (now() - carried_.epoch_began > kSlowStart) {

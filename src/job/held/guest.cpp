@@ -113,11 +113,11 @@ void Guest::run_epoch(pb::Job guest) {
   std::vector<wire::StoredBlock> parts;
   pb::PatchHolders patch_holders;
   side_by_side(gather_workers, [&] {
-    parts = locate_parts(services_, job_, carried.exclusions);
+    parts = locate_blocks(services_, job_, carried.exclusions);
     if (job.matrix().has_patched()) patch_holders = matrix::locate_patches(services_.store, job_.matrix());
   });
   referee_.keep_to_fit(job, *worker_group);
-  const Input input(std::move(parts), *worker_group, job.matrix().has_computed(), patch_holders);
+  const Input input(services_, job, std::move(parts), *worker_group, patch_holders);
   worker_group->confine_to({job.allocation().begin(), job.allocation().end()});
   keep_to_rounding(*worker_group, job_journal.attempt());
   worker_group->release_bystanders(input.keepers());

@@ -50,29 +50,27 @@ template <numeric::Entry E>
 class WholeMatrix {
  public:
   WholeMatrix(const Services& services, const pb::Job& job)
-      : shape_(matrix_shape(job)), threads_(services.directory.self().threads), checksums_(shape_.parts()) {
+      : shape_(matrix_shape(services, job)), threads_(services.directory.self().threads) {
     std::vector<matrix::Part> located;
-    for (const wire::StoredBlock& part : locate_parts(services, job, {})) located.push_back(decode(part));
+    for (const wire::StoredBlock& part : parts_in(services, job, shape_, locate_blocks(services, job, {})))
+      located.push_back(decode(part));
     const pb::PatchHolders holders = job.matrix().has_patched()
                                          ? matrix::locate_patches(services.store, job.matrix())
                                          : pb::PatchHolders();
     const matrix::Rows rows(open_source(services, job, holders), std::move(located), kPartsFetchedAtOnce);
     rows.for_each_part([&](const matrix::Part& part) {
-      const Buffer bytes = rows.read(part);
-      offload(Lane::io, [&] {
-        checksums_[part.index] = checksum(bytes.view());
-        std::ranges::copy(bytes.as<std::byte>(), rows_of(part.index).data());
+      rows.scan_tiles(part, [&](const matrix::Tile& tile) {
+        for (Index i = 0; i < tile.rows; ++i)
+          shape_.spread_row(tile, i, row(shape_.rows.member(tile.first_row + i)).template as<double>());
       });
     });
+    offload(Lane::io, [&] { checksum_ = checksum(rows_.view()); });
   }
 
   // The store checks its parts at every pass, and so must this.
   void check() const {
     bool is_intact = true;
-    offload(Lane::io, [&] {
-      for (Index part = 0; part < shape_.parts(); ++part)
-        is_intact &= checksum(rows_of(part).view()) == checksums_[part];
-    });
+    offload(Lane::io, [&] { is_intact = checksum(rows_.view()) == checksum_; });
     if (!is_intact) throw Failure(error(Code::corrupt, "its host's copy of the matrix was damaged"));
   }
 
@@ -143,9 +141,7 @@ class WholeMatrix {
   }
 
  private:
-  Buffer rows_of(Index part) const {
-    return rows_.slice(shape_.start(part) * shape_.row_size(), shape_.rows_in(part) * shape_.row_size());
-  }
+  Buffer row(Index i) const { return rows_.slice(i * shape_.row_size(), shape_.row_size()); }
 
   void each_block(Index threads, const std::function<void(Index first_row, RowBlock<E>)>& visit) const {
     on_threads(threads)(ceil_div(shape_.n, kRowsInTask), [&, n = shape_.n](Index task) {
@@ -157,7 +153,7 @@ class WholeMatrix {
   const matrix::Shape shape_;
   const Index threads_;
   const Buffer rows_ = Buffer::allocate(shape_.n * shape_.row_size());
-  std::vector<std::uint64_t> checksums_;  // by part
+  std::uint64_t checksum_ = 0;
   Semaphore scaling_{1};
   std::optional<numeric::TransposedScaling> transposed_scaling_;
 };

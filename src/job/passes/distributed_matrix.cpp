@@ -23,6 +23,22 @@ constexpr Seconds kTimeToGiveUp{1};
 constexpr double kSlowPace = 0.7;
 constexpr Index kFewestToRelieveSome = 48;
 
+namespace {
+
+template <numeric::Entry E>
+Matrix<E> by_positions(View<const E> x, const matrix::Division& division) {
+  return division.is_users_order() ? Matrix<E>::copy_of(x) : numeric::gather_rows(x, division.members());
+}
+
+// Puts results of one size each, for the positions from `first` on, where their members are.
+void spread(const Buffer& results, Bytes size, const matrix::Division& division, Index first,
+            const Buffer& all) {
+  for (Index i = 0; i < results.size() / size; ++i)
+    std::copy_n(results.data() + i * size, size, all.data() + division.member(first + i) * size);
+}
+
+}  // namespace
+
 void DistributedMatrix::set_readers(const WorkerGroup& worker_group,
                                     const std::vector<std::vector<wire::StoredBlock>>& parts) {
   parts_.assign(shape_.parts(), {});
@@ -205,7 +221,7 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
   const auto turn = reading_.acquire();
   Buffer shared;
   offload(Lane::io, [&] {
-    shared = concatenate(std::array{Matrix<E>::copy_of(y).buffer(), encode(scaling)});
+    shared = concatenate(std::array{by_positions(y, shape_.rows).buffer(), encode(scaling)});
   });
   numeric::Products<E> sums;
   sum_over_rows([&](const Deal& deal) {
@@ -226,7 +242,10 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
     side_by_side([&] { for_each_index(std::ssize(readers), std::ssize(readers), read).value(); },
                  [&] { sums = gather_sums<E>(peers_, stream_, tree.pass(), readers, y, summation); });
   });
-  return sums;
+  if (!shape_.is_coded()) return sums;
+  const auto placed = numeric::Products<E>::zeros(y.rows, y.cols, summation);
+  offload(Lane::io, [&] { place_rows(sums, placed, shape_.cols.members()); });
+  return placed;
 }
 
 Buffer DistributedMatrix::survey(std::string_view call, const Buffer& argument,
@@ -239,9 +258,7 @@ Buffer DistributedMatrix::read_all_parts(wire::ReadParts::Task task, const Buffe
   return survey(wire::ReadParts::Task_Name(task), shared, [&] {
     const Buffer all = Buffer::allocate(shape_.n * result_row_size);
     read_parts(task, shared, result_row_size, [&](Index part, const Buffer& result) {
-      for (const std::byte* from = result.data(); const Index row : shape_.rows_of(part))
-        std::copy_n(std::exchange(from, from + result_row_size), result_row_size,
-                    all.data() + row * result_row_size);
+      spread(result, result_row_size, shape_.rows, shape_.start(part), all);
     });
     return all;
   });
@@ -306,7 +323,10 @@ numeric::ColumnSizes DistributedMatrix::measure_columns(const numeric::Scaling& 
     sum_over_rows([&](const Deal& deal) {
       const With<wire::InputRead> done = pass(request_for(wire::InputPass::MEASURE_COLUMNS, deal), shared);
       check_all_read(done.message);
-      columns = done.payload;
+      validate(done.payload.size() == shape_.n * numeric::ColumnSizes::kEncodedBytes,
+               "every column has its size");
+      columns = Buffer::allocate(done.payload.size());
+      spread(done.payload, numeric::ColumnSizes::kEncodedBytes, shape_.cols, 0, columns);
     });
     return columns;
   });
@@ -332,7 +352,7 @@ numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summ
   read_parts(doubled                           ? wire::ReadParts::MULTIPLY_DOUBLED
              : summation == Summation::working ? wire::ReadParts::MULTIPLY
                                                : wire::ReadParts::MULTIPLY_SIGNED,
-             Matrix<E>::copy_of(x).buffer(), x.cols * bytes_per_sum<E>(summation), take);
+             by_positions(x, shape_.cols).buffer(), x.cols * bytes_per_sum<E>(summation), take);
   return products;
 }
 

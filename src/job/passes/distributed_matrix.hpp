@@ -13,7 +13,7 @@ using Recall =
     std::function<Buffer(std::string_view call, const Buffer& argument, const std::function<Buffer()>& ask)>;
 
 // The stored matrix, which lies spread over a worker group, as the coordinator or a helper uses it. Calls
-// throw Failure.
+// throw Failure. All is in the user's numbering here. Vectors and sums travel by their positions.
 class DistributedMatrix {
  public:
   DistributedMatrix(Peers& peers, Stream stream, matrix::Shape shape)

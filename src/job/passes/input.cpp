@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "core/api/parts.hpp"
 #include "core/api/patched_matrix.hpp"
 #include "core/validation.hpp"
 #include "job/passes/open_source.hpp"
+#include "matrix/sources/part_blocks.hpp"
 #include "matrix/sources/patched.hpp"
 #include "matrix/sources/stored.hpp"
 
@@ -35,8 +37,8 @@ std::vector<lu::SiteId> sites_of_groups(const lu::Layout& layout, const lu::Plac
 
 }  // namespace
 
-std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::Job& job,
-                                            const Exclusions& exclusions) {
+std::vector<wire::StoredBlock> locate_blocks(const Services& services, const pb::Job& job,
+                                             const Exclusions& exclusions) {
   std::vector<std::string> asked;
   for (const Member& worker : workers_to_ask(services.directory, exclusions)) asked.push_back(worker.name);
   std::vector<wire::StoredBlock> parts;
@@ -46,18 +48,42 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
       parts.emplace_back().set_index(part);
     return parts;
   }
-  std::vector<matrix::Part> located =
-      matrix::locate_stored(services.store, job.matrix(), root_order(job), asked);
-  matrix::add_appended_parts(matrix_shape(job), located);
+  for (const matrix::Part& block :
+       matrix::locate_stored(services.store, job.matrix(), root_order(job), asked))
+    parts.push_back(encode(block));
+  return parts;
+}
+
+std::vector<wire::StoredBlock> parts_in(const Services& services, const pb::Job& job,
+                                        const matrix::Shape& shape, std::vector<wire::StoredBlock> blocks) {
+  if (job.matrix().has_computed()) return blocks;
+  std::vector<matrix::Part> located;
+  for (const wire::StoredBlock& block : blocks) located.push_back(decode(block));
+  if (const pb::Coding& coding = job.matrix().coding(); job.matrix().has_coding()) {
+    const std::vector<matrix::Part> slabs = std::exchange(located, {});
+    for (Index strip = 0; strip < coding.strips(); ++strip)
+      located.push_back(
+          matrix::part_of(strip, std::span(slabs).subspan(strip * coding.bands(), coding.bands())));
+  }
+  matrix::add_appended_parts(shape, located);
   const auto is_slow = [&](const std::string& name) {
     return services.directory.troubles().slow_disks.contains(name);
   };
+  std::vector<wire::StoredBlock> parts;
   for (matrix::Part& part : located) {
     if (!std::ranges::all_of(part.holders, is_slow)) std::erase_if(part.holders, is_slow);
-    parts.push_back(encode(store::Holding{{{}, part.index, part.digest}, part.holders}));
+    parts.push_back(encode(part));
   }
   return parts;
 }
+
+Input::Input(const Services& services, const pb::Job& job, std::vector<wire::StoredBlock> blocks,
+             const WorkerGroup& worker_group, pb::PatchHolders patch_holders)
+    : worker_group_(worker_group),
+      shape_(matrix_shape(services, job)),
+      parts_(parts_in(services, job, shape_, std::move(blocks))),
+      is_computed_(job.matrix().has_computed()),
+      patch_holders_(std::move(patch_holders)) {}
 
 std::vector<WorkerId> Input::holders_of(const wire::StoredBlock& part) const {
   std::vector<WorkerId> holders;
@@ -84,23 +110,40 @@ std::set<WorkerId> Input::keepers() const {
   return keepers;
 }
 
-std::vector<std::vector<lu::SiteId>> Input::sites() const {
+// A strip has many of the layout's parts. If they took their turns in a row, its site would soon be ahead.
+lu::Layout Input::deal_rows(lu::Grid& grid, Index panel_width, Index rows_per_part,
+                            bool expects_pauses) const {
   const auto worker_slots = worker_group_.worker_slots();
   std::vector<std::vector<lu::SiteId>> sites;
-  for (const wire::StoredBlock& part : parts_) {
+  std::vector<double> depths;  // in their strips
+  for (Index first = 0; first < shape_.n; first += rows_per_part) {
+    const Index part = shape_.rows.group_at(first);
     auto& of_part = sites.emplace_back();
-    for (const WorkerId worker : holders_of(part)) of_part.push_back(worker_slots[worker].site);
+    for (const WorkerId worker : holders_of(parts_[part])) of_part.push_back(worker_slots[worker].site);
+    depths.push_back(double(first - shape_.start(part)) / double(shape_.rows_in(part)));
   }
-  return sites;
+  std::vector<Index> order(sites.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](Index i) { return depths[i]; });
+  return grid.deal(shape_.n, panel_width, rows_per_part, sites, expects_pauses, order);
 }
 
 std::vector<std::vector<wire::StoredBlock>> Input::readers(const lu::Layout& layout,
                                                            const lu::Placement& placement) const {
   const std::set<WorkerId> holders(placement.holders.begin(), placement.holders.end());
-  const std::vector<lu::SiteId> sites = sites_of_groups(layout, placement);
-  if (is_computed_) return deal_computed([&](Index part) { return sites[layout.group_of_part()[part]]; });
+  const std::vector<lu::SiteId> of_groups = sites_of_groups(layout, placement);
+  std::vector<lu::SiteId> sites;  // with most rows of each part
+  for (Index part = 0; part < shape_.parts(); ++part) {
+    std::map<lu::SiteId, Index> rows;
+    // Borrowed factors may lack the last rows.
+    for (Index position = shape_.start(part); position < shape_.start(part + 1); ++position)
+      ++rows[of_groups[layout.group_of(position % layout.n())]];
+    sites.push_back(
+        std::ranges::max_element(rows, {}, [](const auto& entry) { return entry.second; })->first);
+  }
+  if (is_computed_) return deal_computed([&](Index part) { return sites[part]; });
   return deal(std::ssize(holders), [&](const wire::StoredBlock& part, WorkerId worker) {
-    return placement.worker_slots[worker].site == sites[layout.group_of_part()[part.index()]];
+    return placement.worker_slots[worker].site == sites[part.index()];
   });
 }
 

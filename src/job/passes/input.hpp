@@ -6,28 +6,30 @@
 
 #include "job/group/worker_group.hpp"
 #include "lu/dense/layout/placement.hpp"
+#include "matrix/sources/source.hpp"
 
 namespace farsolve::job {
 
-// The parts of a job's matrix, with those of their holders that a new epoch would ask. Throws Failure.
-std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::Job& job,
-                                            const Exclusions& exclusions);
+// The blocks of a job's matrix, with those of their holders that a new epoch would ask. Throws Failure.
+std::vector<wire::StoredBlock> locate_blocks(const Services& services, const pb::Job& job,
+                                             const Exclusions& exclusions);
+// The parts that those make up, and those that patches have appended.
+std::vector<wire::StoredBlock> parts_in(const Services& services, const pb::Job& job,
+                                        const matrix::Shape& shape, std::vector<wire::StoredBlock> blocks);
 
 // Where the parts of a job's matrix are, among a worker group.
 class Input {
  public:
-  Input(std::vector<wire::StoredBlock> parts, const WorkerGroup& worker_group, bool is_computed = false,
-        pb::PatchHolders patch_holders = {})
-      : worker_group_(worker_group),
-        parts_(std::move(parts)),
-        is_computed_(is_computed),
-        patch_holders_(std::move(patch_holders)) {}
+  // Waits in a fiber, and throws Failure.
+  Input(const Services& services, const pb::Job& job, std::vector<wire::StoredBlock> blocks,
+        const WorkerGroup& worker_group, pb::PatchHolders patch_holders);
 
+  const matrix::Shape& shape() const { return shape_; }
   const pb::PatchHolders& patch_holders() const { return patch_holders_; }
   // Workers that have a copy of every part between them, as near to the tiles as can be.
   std::set<WorkerId> keepers() const;
-  // For each part, the sites that store it, the home copy's first.
-  std::vector<std::vector<lu::SiteId>> sites() const;
+  // Gives the rows, by their positions, to row groups in the sites that store them.
+  lu::Layout deal_rows(lu::Grid& grid, Index panel_width, Index rows_per_part, bool expects_pauses) const;
   // For each worker, the parts that it is to read: those on its own disk, for tiles in its own site, if it
   // can be.
   std::vector<std::vector<wire::StoredBlock>> readers(const lu::Layout& layout,
@@ -47,6 +49,7 @@ class Input {
   std::vector<WorkerId> holders_of(const wire::StoredBlock& part) const;
 
   const WorkerGroup& worker_group_;
+  const matrix::Shape shape_;
   std::vector<wire::StoredBlock> parts_;
   const bool is_computed_;  // then every worker that may hold tiles has every part
   const pb::PatchHolders patch_holders_;

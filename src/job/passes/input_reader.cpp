@@ -1,11 +1,13 @@
 #include "job/passes/input_reader.hpp"
 
 #include <cmath>
-#include <deque>
 #include <map>
+#include <mutex>
 
 #include "core/validation.hpp"
 #include "job/passes/reading_pace.hpp"
+#include "matrix/part_products.hpp"
+#include "matrix/part_scales.hpp"
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/low_rank/ordering/neighbours.hpp"
 #include "numeric/low_rank/panel.hpp"
@@ -16,10 +18,14 @@
 namespace farsolve::job {
 namespace {
 
+using matrix::entries_of;
+using matrix::Tile;
 using numeric::Equilibration;
 using numeric::Matrix;
 
 constexpr Index kLongestDirectList = 8;
+// Threads add to the adjoint sums at once, each to so many of their rows.
+constexpr Index kColumnsPerLock = 2048;
 
 // Any worker on the way may be paused, so the tree has only two levels: √W branches, each within a site.
 std::vector<std::vector<WorkerId>> branches_of(const wire::InputPass& request, const Peers& peers) {
@@ -95,24 +101,22 @@ With<wire::InputRead> InputReader::equilibrate(const wire::InputPass& request) c
   const matrix::Rows rows = rows_with(request.orphans());
   Equilibration equilibration(rows.shape().n);
   With<wire::InputRead> found;
-  Semaphore adding(1);
+  matrix::Equilibrator equilibrator(rows, equilibration);
   rows.for_each_part([&](const matrix::Part& part) {
-    const Buffer bytes = rows.read(part);
-    const auto turn = adding.acquire();
-    offload(Lane::compute, [&] {
-      with_entry(rows.shape().dtype, [&]<class E>(E) {
-        equilibration.add(rows.shape().start(part.index), rows.rows_in<E>(bytes));
-      });
-    });
+    equilibrator.add(part, {});
     found.message.add_parts(part.index);
   });
   offload(Lane::compute, [&] { found.payload = equilibration.encode(); });
   return found;
 }
 
-const numeric::Scaling& InputReader::scaling() const {
+numeric::Scaling InputReader::stored_scaling() const {
   validate(scaling_->has_value(), "the input is loaded before it is multiplied");
-  return **scaling_;
+  return matrix::in_stored_order(rows_.shape(), **scaling_);
+}
+
+numeric::Scaling InputReader::stored_scaling(std::string_view encoded) const {
+  return matrix::in_stored_order(rows_.shape(), decode_scaling(encoded, rows_.shape().n));
 }
 
 With<wire::InputRead> InputReader::pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
@@ -180,28 +184,30 @@ template <numeric::Entry E>
 InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffer& x_bytes,
                                            const wire::ReadParts& request) {
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
+  const numeric::Scaling scaling = stored_scaling();
   if (x.cols > numeric::kFewColumns || request.has_company()) {
     const wire::Company& company = request.company();
     validate(company.patience_s() >= 0 && company.patience_s() <= kUntilDone.count(), "patience ends");
-    return scan_.multiply(rows.parts(), scaling(), x, request.task() == wire::ReadParts::MULTIPLY_SIGNED,
+    return scan_.multiply(rows.parts(), scaling, x, request.task() == wire::ReadParts::MULTIPLY_SIGNED,
                           {company.departure(), company.size(), Seconds(company.patience_s())});
   }
   Results results;
   rows.for_each_part(
-      [&](const matrix::Part& part) { results[part.index] = rows.multiply<E>(part, scaling(), x); });
+      [&](const matrix::Part& part) { results[part.index] = matrix::multiply<E>(rows, part, scaling, x); });
   return results;
 }
 
 template <numeric::Entry E>
 InputReader::Results InputReader::multiply_doubled(const matrix::Rows& rows, const Buffer& x_bytes) const {
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
+  const numeric::Scaling scaling = stored_scaling();
   Results results;
   rows.for_each_part([&](const matrix::Part& part) {
-    const Buffer bytes = rows.read(part);
-    const numeric::RowBlock<E> block = rows.rows_in<E>(bytes);
-    const auto sums = numeric::Products<E>::zeros(block.rows, x.cols, numeric::Summation::doubled);
-    offload(Lane::compute, [&] {
-      numeric::multiply_rows_into<E>(scaling(), {rows.shape().start(part.index), block}, x, sums, 0);
+    const auto sums =
+        numeric::Products<E>::zeros(rows.shape().rows_in(part.index), x.cols, numeric::Summation::doubled);
+    rows.scan_tiles(part, [&](const Tile& tile) {
+      numeric::multiply_rows_into<E>(matrix::scaling_of(tile, scaling), {0, entries_of<E>(tile)},
+                                     x.row_range(tile.first_col, tile.first_col + tile.cols), sums, 0);
     });
     results[part.index] = pack(sums);
   });
@@ -211,17 +217,20 @@ InputReader::Results InputReader::multiply_doubled(const matrix::Rows& rows, con
 template <numeric::Entry E>
 InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing) {
   using namespace numeric::low_rank;
-  const numeric::Scaling balancing = decode_scaling(encoded_balancing.view(), rows.shape().n);
+  const numeric::Scaling balancing = stored_scaling(encoded_balancing.view());
   const NeighbourSearch search(balancing);
+  const std::vector<Index> columns = rows.shape().cols.members();
   Results results;
   ReadingPace pace;
   rows.for_each_part([&](const matrix::Part& part) {
     const Bytes each = Neighbours::record_size(numeric::kRealsIn<E>);
     const Buffer found = results[part.index] = Buffer::allocate(rows.shape().rows_in(part.index) * each);
-    rows.scan(part, [&](Index first, const Buffer& stretch) {
-      const numeric::RowBlock<E> block = rows.rows_in<E>(stretch);
-      search.find(rows.shape().start(part.index) + first, block,
-                  found.as<std::byte>().subspan(first * each, block.rows * each));
+    rows.sweep(part, [&](const Tile& tile) {
+      const Index first = tile.first_row - rows.shape().start(part.index);
+      const auto records = found.as<std::byte>().subspan(first * each, tile.rows * each);
+      if (tile.first_col == 0) std::ranges::fill(records, std::byte{});
+      search.extend(tile.first_row, tile.first_col, std::span(columns).subspan(tile.first_col, tile.cols),
+                    entries_of<E>(tile), records);
     });
     pace.note(rows.shape().rows_in(part.index) * rows.shape().row_size());
     if (rows.parts().size() >= rows_.parts().size()) reading_bytes_per_s_ = pace.bytes_per_s();
@@ -232,29 +241,32 @@ InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows, cons
 template <numeric::Entry E>
 InputReader::Results InputReader::measure_rows(const matrix::Rows& rows,
                                                const Buffer& encoded_scaling) const {
-  const numeric::Scaling scaling = decode_scaling(encoded_scaling.view(), rows.shape().n);
+  const numeric::Scaling scaling = stored_scaling(encoded_scaling.view());
   Results results;
   rows.for_each_part([&](const matrix::Part& part) {
-    const Buffer bytes = rows.read(part);
-    const numeric::RowBlock<E> block = rows.rows_in<E>(bytes);
-    const Buffer sizes = results[part.index] = Buffer::allocate(block.rows * Bytes(sizeof(numeric::RowSize)));
-    offload(Lane::compute, [&] { numeric::measure_rows(scaling, block, sizes.as<numeric::RowSize>()); });
+    std::vector<numeric::RowSize> sizes(rows.shape().rows_in(part.index)), of_tile(sizes.size());
+    rows.scan_tiles(part, [&](const Tile& tile) {
+      numeric::measure_rows(matrix::scaling_of(tile, scaling), entries_of<E>(tile), std::span(of_tile));
+      for (std::size_t i = 0; i < sizes.size(); ++i) sizes[i].add(of_tile[i]);
+    });
+    results[part.index] =
+        Buffer::copy_of({reinterpret_cast<const char*>(sizes.data()), std::span(sizes).size_bytes()});
   });
   return results;
 }
 
 With<wire::InputRead> InputReader::measure_columns(const wire::InputPass& request,
                                                    const Buffer& encoded_scaling) const {
-  const numeric::Scaling scaling = decode_scaling(encoded_scaling.view(), rows_.shape().n);
+  const numeric::Scaling scaling = stored_scaling(encoded_scaling.view());
   numeric::ColumnSizes sizes(rows_.shape().n);
   With<wire::InputRead> found;
-  Semaphore measuring(1);
+  std::mutex measuring;
   rows_with(request.orphans()).for_each_part([&](const matrix::Part& part) {
-    const Buffer bytes = rows_.read(part);
-    const auto exponents = std::span(scaling.row_exponents).subspan(rows_.shape().start(part.index));
-    const auto permit = measuring.acquire();
-    offload(Lane::compute, [&] {
-      with_entry(rows_.shape().dtype, [&]<class E>(E) { sizes.add(rows_.rows_in<E>(bytes), exponents); });
+    rows_.scan_tiles(part, [&](const Tile& tile) {
+      const auto exponents = std::span(scaling.row_exponents).subspan(tile.first_row);
+      const std::lock_guard lock(measuring);
+      with_entry(rows_.shape().dtype,
+                 [&]<class E>(E) { sizes.add(entries_of<E>(tile), exponents, tile.first_col); });
     });
     found.message.add_parts(part.index);
   });
@@ -274,23 +286,20 @@ template <numeric::Entry E>
 void InputReader::multiply_adjoint(const matrix::Rows& rows, const wire::ReadParts& request,
                                    const Buffer& shared) {
   const Matrix<E> y(shared, rows.shape().n, request.columns());
-  const numeric::Scaling scaling =
-      decode_scaling(shared.view().substr(y.cols * rows.shape().row_size()), y.rows);
+  const numeric::Scaling scaling = stored_scaling(shared.view().substr(y.cols * rows.shape().row_size()));
   const auto summation = request.task() == wire::ReadParts::MULTIPLY_ADJOINT ? numeric::Summation::working
                                                                              : numeric::Summation::doubled;
   std::optional<numeric::AdjointProducts<E>> sums;
   offload(Lane::compute, [&] { sums.emplace(scaling, y, summation); });
-  std::deque<Semaphore> strips;  // of the sums' rows, one for each thread
-  while (std::ssize(strips) < services_.directory.self().threads) strips.emplace_back(1);
-  rows.for_each_part([&, count = std::ssize(strips)](const matrix::Part& part) {
-    const Buffer bytes = rows.read(part);
-    for_each_index(count, count, [&](Index i) {
-      const auto permit = strips[i].acquire();
-      offload(Lane::compute, [&] {
-        sums->add_rows({y.rows * i / count, y.rows * (i + 1) / count}, rows.shape().start(part.index),
-                       rows.rows_in<E>(bytes));
-      });
-    }).value();
+  std::vector<std::mutex> locks(ceil_div(y.rows, kColumnsPerLock));
+  rows.for_each_part([&](const matrix::Part& part) {
+    rows.scan_tiles(part, [&](const Tile& tile) {
+      for (Index first = tile.first_col, end; first < tile.first_col + tile.cols; first = end) {
+        end = std::min(round_up(first + 1, kColumnsPerLock), tile.first_col + tile.cols);
+        const std::lock_guard lock(locks[first / kColumnsPerLock]);
+        sums->add_rows({first, end}, tile.first_row, entries_of<E>(tile), tile.first_col);
+      }
+    });
   });
   rows.source().vouch();
   adjoint_sums_.keep(request.shared(), sums->sums());

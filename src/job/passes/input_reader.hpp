@@ -53,7 +53,9 @@ class InputReader {
   Results measure_rows(const matrix::Rows& rows, const Buffer& encoded_scaling) const;
   With<wire::InputRead> own_share(const wire::InputPass& request, const Buffer& payload);
   With<wire::InputRead> equilibrate(const wire::InputPass& request) const;
-  const numeric::Scaling& scaling() const;
+  // By positions: that of the products, or one that a request has brought.
+  numeric::Scaling stored_scaling() const;
+  numeric::Scaling stored_scaling(std::string_view encoded) const;
   With<wire::InputRead> measure_columns(const wire::InputPass& request, const Buffer& encoded_scaling) const;
   template <numeric::Entry E>
   void multiply_adjoint(const matrix::Rows& rows, const wire::ReadParts& request, const Buffer& shared);

@@ -1,7 +1,11 @@
 #include "job/passes/open_source.hpp"
 
+#include "core/api/patched_matrix.hpp"
+#include "core/validation.hpp"
 #include "farsolve/parts.pb.h"
 #include "job/protocol/peers.hpp"
+#include "matrix/manifest/cuts.hpp"
+#include "matrix/sources/coded.hpp"
 #include "matrix/sources/computed.hpp"
 #include "matrix/sources/patched.hpp"
 #include "matrix/sources/stored.hpp"
@@ -11,6 +15,8 @@ namespace {
 
 // The coordinator may be paused. If it is gone, the epoch ends, and the call with it.
 constexpr Seconds kTimeToReport{120};
+// See coded_source(). Of 4 GiB, that holds a strip's slabs at the full size.
+constexpr Index kMemoryPerRoom = 20;
 
 matrix::Models::Referee referee_of(const Services& services, const wire::MatrixPlan& plan) {
   return [services, coordinator = plan.coordinator(), epoch = plan.epoch()](pb::ModelReport report) {
@@ -34,10 +40,28 @@ matrix::FindHolders holder_finder(const Services& services, const wire::MatrixPl
   };
 }
 
+matrix::Shape raw_shape(const pb::Job& job) {
+  return {job.matrix().bucket(), job.n(), job.matrix().rows_per_part(), job.matrix().dtype()};
+}
+
+std::shared_ptr<const matrix::Source> open_uploaded(const Services& services, matrix::Shape shape,
+                                                    const pb::StoredMatrix& stored,
+                                                    matrix::FindHolders find_holders) {
+  if (!stored.has_coding())
+    return matrix::stored_source(services.store, std::move(shape), std::move(find_holders));
+  const auto cut = matrix::read_cut(services.store, shape.bucket, stored.coding(), shape.n, shape.dtype);
+  return matrix::coded_source(services.store, {shape.bucket, *cut}, cut,
+                              services.directory.self().memory / kMemoryPerRoom, std::move(find_holders));
+}
+
 }  // namespace
 
-matrix::Shape matrix_shape(const pb::Job& job) {
-  return {job.matrix().bucket(), job.n(), job.matrix().rows_per_part(), job.matrix().dtype()};
+matrix::Shape matrix_shape(const Services& services, const pb::Job& job) {
+  if (!job.matrix().has_coding()) return raw_shape(job);
+  const matrix::Shape root(job.matrix().bucket(),
+                           *matrix::read_cut(services.store, job.matrix(), root_order(job)));
+  validate(job.n() >= root.n, "patches make no matrix smaller");
+  return root.grown_to(job.n());
 }
 
 wire::MatrixPlan matrix_plan(const Services& services, const pb::Job& job,
@@ -58,15 +82,15 @@ std::shared_ptr<const matrix::Source> open_source(const Services& services, matr
     return matrix::computed_source(services.models, plan.matrix().computed(), std::move(shape),
                                    referee_of(services, plan));
   if (!plan.matrix().has_patched())
-    return matrix::stored_source(services.store, std::move(shape), holder_finder(services, plan));
+    return open_uploaded(services, std::move(shape), plan.matrix(), holder_finder(services, plan));
   shape = {shape.bucket, plan.matrix().patched().root_n(), shape.rows.largest(), shape.dtype};
-  return matrix::patched_source(matrix::stored_source(services.store, std::move(shape)),
+  return matrix::patched_source(open_uploaded(services, std::move(shape), plan.matrix(), {}),
                                 services.patch_reader, plan.matrix(), plan.patch_holders());
 }
 
 std::shared_ptr<const matrix::Source> open_source(const Services& services, const pb::Job& job,
                                                   const pb::PatchHolders& patch_holders) {
-  return open_source(services, matrix_shape(job), matrix_plan(services, job, patch_holders));
+  return open_source(services, raw_shape(job), matrix_plan(services, job, patch_holders));
 }
 
 }  // namespace farsolve::job

@@ -1,5 +1,7 @@
 #include "job/protocol/checks.hpp"
 
+#include <set>
+
 #include "core/api/parts.hpp"
 #include "core/validation.hpp"
 
@@ -58,7 +60,18 @@ void check(const wire::InputPass& request, const wire::Prepare& plan) {
 void check(const wire::PartRows& rows, const lu::Shard& shard) {
   const auto& group_of_part = shard.layout.group_of_part();
   validate(is_below(rows.part(), std::ssize(group_of_part)), "a part is in the matrix");
-  for (const Index column : rows.columns()) {
+  const lu::Layout& layout = shard.layout;
+  std::set<Index> blocks(rows.columns().begin(), rows.columns().end());
+  if (rows.rows() != 0) {
+    validate(is_below(rows.first_row(), layout.n()) &&
+                 rows.first_row() / layout.rows_per_part() == rows.part() &&
+                 is_below(rows.rows(),
+                          layout.height(group_of_part[rows.part()]) - layout.place_of(rows.first_row()) + 1),
+             "the rows are in one group");
+  }
+  validate(all_below(rows.single_columns(), layout.n()), "a column is in the matrix");
+  for (const Index column : rows.single_columns()) blocks.insert(column / layout.panel_width());
+  for (const Index column : blocks) {
     const auto tile = shard.tiles.find({group_of_part[rows.part()], column});
     validate(tile != shard.tiles.end() && tile->second.history() == 0,
              "the input goes only into tiles at step 0");

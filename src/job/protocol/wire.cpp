@@ -103,6 +103,10 @@ wire::StoredBlock encode(const store::Holding& holding) {
   return block;
 }
 
+wire::StoredBlock encode(const matrix::Part& part) {
+  return encode(store::Holding{{{}, part.index, part.digest}, part.holders});
+}
+
 matrix::Part decode(const wire::StoredBlock& part) {
   return {part.index(), part.digest(), {part.holders().begin(), part.holders().end()}};
 }

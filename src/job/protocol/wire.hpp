@@ -32,6 +32,7 @@ numeric::Scaling decode_scaling(std::string_view bytes, Index n);
 lu::Placement decode_placement(const wire::Prepare& plan);
 
 wire::StoredBlock encode(const store::Holding& holding);
+wire::StoredBlock encode(const matrix::Part& part);
 matrix::Part decode(const wire::StoredBlock& part);
 std::vector<matrix::Part> decode(const google::protobuf::RepeatedPtrField<wire::StoredBlock>& parts);
 

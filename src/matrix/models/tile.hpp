@@ -7,7 +7,7 @@
 
 namespace farsolve::matrix {
 
-// Some consecutive columns of all the rows of a part, row after row.
+// Some columns of the rows of a part, row after row. Both are runs of positions: see sources/division.hpp.
 struct Tile {
   Index first_row, rows, first_col, cols;
   std::span<const double> numbers = {};

@@ -47,6 +47,23 @@ class PatchedSource final : public Source {
     if (stored_rows(part) > 0) root_->read_ahead(part);
   }
 
+  void for_each_tile(const Part& part, const TileVisitor& visit, const TileScan& scan) const override {
+    if (!shape_.is_coded()) return Source::for_each_tile(part, visit, scan);
+    const Overlay overlay = overlay_of(part);
+    if (overlay.is_empty()) return root_->for_each_tile(part, visit, scan);
+    std::vector<double> numbers;
+    const auto show = [&](const Tile& tile) { visit(compose(overlay, tile, numbers)); };
+    const bool is_stored = stored_rows(part) > 0;
+    if (is_stored) root_->for_each_tile(part, show, scan);
+    const Index rows = std::min(scan.most_rows, shape_.rows_in(part.index));
+    for (Index first = is_stored ? root_->shape().n : 0; first < shape_.n; first += codec::kClusterSize) {
+      offload(Lane::compute, [&] {
+        show({shape_.start(part.index), rows, first, std::min(codec::kClusterSize, shape_.n - first)});
+      });
+      if (scan.between) scan.between();
+    }
+  }
+
   Buffer read(const Part& part) const override {
     const Overlay overlay = overlay_of(part);
     if (overlay.is_empty()) return root_->read(part);
@@ -95,7 +112,7 @@ class PatchedSource final : public Source {
  private:
   static constexpr Index kRowsAtOnce = 4;
 
-  // A part's ChangedEntries, with its rows counted from its first.
+  // A part's ChangedEntries, with its rows by their places.
   struct Overlay {
     Buffer in_cols;
     std::map<Index, Buffer> whole_rows;
@@ -119,8 +136,8 @@ class PatchedSource final : public Source {
 
   Bytes size_of_overlay(Index part) const {
     const std::vector<Index>& named = changes().rows();
-    const Index whole = std::ranges::lower_bound(named, shape_.start(part + 1)) -
-                        std::ranges::lower_bound(named, shape_.start(part));
+    const Index whole = std::ranges::count_if(
+        shape_.rows_of(part), [&](Index row) { return std::ranges::binary_search(named, row); });
     return whole * shape_.row_size() + shape_.rows_in(part) * size_in_cols();
   }
 
@@ -128,15 +145,17 @@ class PatchedSource final : public Source {
 
   std::map<Index, Overlay> fetch(std::span<const Index> parts) const {
     std::vector<Index> rows;
-    for (const Index part : parts) {
-      for (Index row = shape_.start(part); row < shape_.start(part + 1); ++row) rows.push_back(row);
-    }
+    for (const Index part : parts) std::ranges::copy(shape_.rows_of(part), std::back_inserter(rows));
+    std::ranges::sort(rows);
     const ChangedEntries entries = changes_->fetch(rows);
     std::map<Index, Overlay> overlays;
-    for (Bytes offset = 0; const Index part : parts) {
-      overlays[part].in_cols = entries.in_cols.slice(offset, shape_.rows_in(part) * size_in_cols());
-      offset += overlays[part].in_cols.size();
-    }
+    const Bytes size = size_in_cols();
+    for (const Index part : parts) overlays[part].in_cols = Buffer::allocate(shape_.rows_in(part) * size);
+    offload(Lane::io, [&] {
+      for (Index i = 0; size > 0 && i < std::ssize(rows); ++i)
+        std::copy_n(entries.in_cols.data() + i * size, size,
+                    overlays[shape_.part_of(rows[i])].in_cols.data() + shape_.place_of(rows[i]) * size);
+    });
     for (Index i = 0; const Index row : entries.whole_rows) {
       overlays[shape_.part_of(row)].whole_rows[shape_.place_of(row)] =
           entries.of_whole_rows.slice(i++ * shape_.row_size(), shape_.row_size());
@@ -180,6 +199,28 @@ class PatchedSource final : public Source {
     for (const Index col : changes_->cols()) {
       for (Index k = 0; k < numbers; ++k) reinterpret_cast<double*>(out)[col * numbers + k] = *from++;
     }
+  }
+
+  // A tile without numbers is one that the root lacks.
+  Tile compose(const Overlay& overlay, Tile tile, std::vector<double>& numbers) const {
+    const Index width = numbers_per_entry(shape_.dtype);
+    const std::vector<Index>& changed = changes_->cols();
+    const std::vector<Index> cols = shape_.cols.members(tile.first_col, tile.first_col + tile.cols);
+    numbers.assign(tile.numbers.begin(), tile.numbers.end());
+    numbers.resize(tile.rows * tile.cols * width);
+    const auto put = [&](Index i, Index j, const Buffer& from, Index entry) {
+      std::copy_n(&from.as<const double>()[entry * width], width, &numbers[(i * tile.cols + j) * width]);
+    };
+    for (Index j = 0; j < tile.cols; ++j) {
+      const auto col = std::ranges::lower_bound(changed, cols[j]);
+      for (Index i = 0; col != changed.end() && *col == cols[j] && i < tile.rows; ++i)
+        put(i, j, overlay.in_cols, i * std::ssize(changed) + (col - changed.begin()));
+    }
+    for (const auto& [i, whole] : overlay.whole_rows) {
+      for (Index j = 0; i < tile.rows && j < tile.cols; ++j) put(i, j, whole, cols[j]);
+    }
+    tile.numbers = numbers;
+    return tile;
   }
 
   PatchReader& reader_;

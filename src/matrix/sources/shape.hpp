@@ -4,6 +4,7 @@
 
 #include "codec/slabs/cut.hpp"
 #include "core/api/dtype.hpp"
+#include "matrix/models/tile.hpp"
 #include "matrix/sources/division.hpp"
 
 namespace farsolve::matrix {
@@ -32,6 +33,16 @@ struct Shape {
   Index part_of(Index row) const { return rows.group_at(rows.position_of(row)); }
   Index place_of(Index row) const { return rows.position_of(row) - start(part_of(row)); }
   Bytes row_size() const { return n * entry_bytes(dtype); }
+  // Then its parts are large, and are read by tiles.
+  bool is_coded() const { return !cols.is_users_order(); }
+  // Puts row i of the tile into its columns of a whole row, which is in the user's order.
+  void spread_row(const Tile& tile, Index i, std::span<double> row) const {
+    const Index width = numbers_per_entry(dtype);
+    const double* from = &tile.numbers[i * tile.cols * width];
+    for (Index j = 0; j < tile.cols; ++j) {
+      for (Index k = 0; k < width; ++k) row[cols.member(tile.first_col + j) * width + k] = *from++;
+    }
+  }
 
   std::string bucket;  // which names it
   Index n;

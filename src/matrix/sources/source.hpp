@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "core/api/parts.hpp"
 #include "core/digest.hpp"
 #include "core/disk/disk.hpp"
 #include "matrix/models/tile.hpp"
@@ -13,8 +14,16 @@ namespace farsolve::matrix {
 
 struct Part {
   Index index = 0;
-  Digest digest;                     // the name of its block, or its raw digest if none has been seen
+  Digest digest;                     // see part_blocks.hpp
   std::vector<std::string> holders;  // that can give it without the network, the best first
+};
+
+struct TileScan {
+  // For a sample, a source may leave out the rows after so many, and tiles beyond so many stored bytes.
+  Index most_rows = kMaxOrder;
+  Bytes most_bytes = kMaxOrder * kGiB;
+  // Is called now and then between tiles, in a fiber. No tile is shown while it waits.
+  std::function<void()> between = {};
 };
 
 // What only a computed matrix can give. Calls wait in a fiber, and throw Failure.
@@ -43,7 +52,10 @@ class Source {
   virtual ~Source() = default;
 
   virtual const Shape& shape() const = 0;
-  // Its rows by their places, each with its columns in the user's order.
+  // Shows each entry once, off the loop, in tiles of all its rows that come from left to right. Unless the
+  // matrix is coded, a part is one tile.
+  virtual void for_each_tile(const Part& part, const TileVisitor& visit, const TileScan& scan) const;
+  // Its rows by their places, each with its columns in the user's order. A strip may take gigabytes.
   virtual Buffer read(const Part& part) const = 0;
   // The same in stretches of `stride` bytes, off the loop, for work that can be done again: if they turn out
   // to be wrong, the scanner is shown all of the part once more.

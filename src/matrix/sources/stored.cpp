@@ -5,9 +5,8 @@
 #include <set>
 
 #include "core/api/parts.hpp"
-#include "core/probe.hpp"
 #include "core/validation.hpp"
-#include "matrix/manifest/codec.hpp"
+#include "matrix/manifest/manifest.hpp"
 
 namespace farsolve::matrix {
 namespace {
@@ -23,27 +22,18 @@ class StoredSource final : public Source {
 
   const Shape& shape() const override { return shape_; }
   Buffer read(const Part& part) const override {
-    return expected_.contains(part.index) ? fetch(part) : get(part, holders_of(part));
+    return expected_.contains(part.index) ? fetch(part) : store_.get(id_of(part), holders_of(part)).value();
   }
   void scan(const Part& part, Bytes stride, const Scanner& scanner) const override {
-    const std::vector<std::string> holders = holders_of(part);
-    in_any_form(part, [&](const StoredPart& stored) {
-      if (stored.form == Form::raw) return store_.scan(id_of(part, stored), holders, stride, scanner).value();
-      const Buffer numbers = get(part, stored, holders);
-      offload(Lane::io, [&] { scanner(0, numbers); });
-    });
+    store_.scan(id_of(part), holders_of(part), stride, scanner).value();
   }
   void read_ahead(const Part& part) const override {
     if (part.holders.empty() || store_.has_whole_copy(id_of(part))) return store_.read_ahead(id_of(part));
-    if (std::ssize(expected_) * shape_.rows.largest() * shape_.row_size() < kFetchedKept)
-      expected_.insert(part.index), fetch(part);
+    if (std::ssize(expected_) * part_size() < kFetchedKept) expected_.insert(part.index), fetch(part);
   }
   void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const override {
     const Bytes size = shape_.row_size();
-    const StoredPart stored = nearest_form(part);
-    if (stored.form == Form::raw &&
-        store_.scan_some(id_of(part, stored), size, rows, sums_[stored.block], scanner))
-      return;
+    if (store_.scan_some(id_of(part), size, rows, sums_[part.digest], scanner)) return;
     const Buffer bytes = fetch(part);
     validate(bytes.size() == shape_.rows_in(part.index) * size, "a stored part has all its rows");
     offload(Lane::io, [&] {
@@ -58,9 +48,8 @@ class StoredSource final : public Source {
     const auto turn = fetching_.acquire();
     const auto kept = std::ranges::find(fetched_, part.digest, &Fetched::first);
     if (kept != fetched_.end()) return kept->second;
-    if (std::ssize(fetched_) * shape_.rows.largest() * shape_.row_size() >= kFetchedKept)
-      fetched_.pop_front();
-    const Buffer bytes = get(part, holders);
+    if (std::ssize(fetched_) * part_size() >= kFetchedKept) fetched_.pop_front();
+    const Buffer bytes = store_.get(id_of(part), holders).value();
     return fetched_.emplace_back(part.digest, bytes).second;
   }
 
@@ -69,59 +58,14 @@ class StoredSource final : public Source {
     return may_have_moved ? find_holders_(part) : part.holders;
   }
 
-  Buffer get(const Part& part, const std::vector<std::string>& holders) const {
-    Buffer numbers;
-    in_any_form(part, [&](const StoredPart& stored) { numbers = get(part, stored, holders); });
-    return numbers;
-  }
-
-  Buffer get(const Part& part, const StoredPart& stored, const std::vector<std::string>& holders) const {
-    return decode_part(place_of(part), stored, store_.get(id_of(part, stored), holders).value());
-  }
-
-  // The part may have been lost since it was located, and have come back in another form.
-  void in_any_form(const Part& part, const std::function<void(const StoredPart&)>& read) const {
-    const StoredPart first = nearest_form(part);
-    if (!has_codec()) return read(first);
-    const Status outcome = capture([&] { read(first); });
-    if (outcome) return;
-    for (const store::Holding& holding : one_form_of_each(store_.inventory(shape_.bucket).value())) {
-      if (holding.id.index != part.index || raw_digest_of(holding.id.digest) != first.raw_digest ||
-          holding.id.digest == first.block)
-        continue;
-      probe("matrix.read_other_form");
-      other_forms_[part.index] = holding.id.digest;
-      return read(nearest_form(part));
-    }
-    outcome.value();
-  }
-
-  // The one on this disk, or else the last that was heard of.
-  StoredPart nearest_form(const Part& part) const {
-    const auto here = store_.whole_copy_of(shape_.bucket, part.index, part.digest);
-    const auto other = other_forms_.find(part.index);
-    const bool has_other =
-        other != other_forms_.end() && raw_digest_of(other->second) == raw_digest_of(part.digest);
-    const Digest& block = here ? here->digest : has_other ? other->second : part.digest;
-    const auto stored = StoredPart::named(block, place_of(part).raw_size());
-    validate(stored.has_value(), "a part's block has the name of one");
-    return *stored;
-  }
-
-  PartPlace place_of(const Part& part) const {
-    return {shape_.start(part.index), shape_.rows_in(part.index), shape_.n, shape_.dtype};
-  }
-  store::BlockId id_of(const Part& part, const StoredPart& stored) const {
-    return {shape_.bucket, part.index, stored.block};
-  }
-  store::BlockId id_of(const Part& part) const { return id_of(part, nearest_form(part)); }
+  Bytes part_size() const { return shape_.rows.largest() * shape_.row_size(); }
+  store::BlockId id_of(const Part& part) const { return {shape_.bucket, part.index, part.digest}; }
 
   store::Store& store_;
   const Shape shape_;
   const FindHolders find_holders_;
   mutable std::map<Digest, std::vector<std::uint64_t>> sums_;  // by which single rows are checked
   mutable std::set<Index> expected_;                           // from other workers, and worth keeping
-  mutable std::map<Index, Digest> other_forms_;  // the blocks that stand in for those that were located
   mutable std::deque<Fetched> fetched_;
   mutable Semaphore fetching_{1};
 };
@@ -145,10 +89,10 @@ std::vector<Part> locate_stored(store::Store& store, const pb::StoredMatrix& mat
   side_by_side([&] { manifest = Manifest::read(store, matrix, n); },
                [&] { holdings = store.inventory(matrix.bucket(), workers).value(); });
   manifest.locate(std::move(holdings));
-  std::vector<Part> parts;
+  std::vector<Part> blocks;
   for (Manifest::Entry& entry : manifest.parts)
-    parts.push_back({std::ssize(parts), std::move(entry.stored.block), std::move(entry.holders)});
-  return parts;
+    blocks.push_back({std::ssize(blocks), std::move(entry.stored.block), std::move(entry.holders)});
+  return blocks;
 }
 
 }  // namespace farsolve::matrix

@@ -17,8 +17,10 @@ AdjointProducts<E>::AdjointProducts(const Scaling& scaling, View<const E> y, Sum
 }
 
 template <Entry E>
-void AdjointProducts<E>::add_rows(Strip strip, Index first_row, RowBlock<E> block) {
-  require(block.n == y_.rows && first_row + block.rows <= y_.rows, "the rows and y belong to one system");
+void AdjointProducts<E>::add_rows(Strip strip, Index first_row, RowBlock<E> block, Index first_col) {
+  require(first_col <= strip.first && strip.end <= first_col + block.n && strip.end <= y_.rows &&
+              first_row + block.rows <= y_.rows,
+          "the rows and y belong to one system");
   const Matrix<E> patches(kPatchCols, kPatchRows);
   const Matrix<double> abs_patches(kPatchCols, kPatchRows);
   for (Index top = 0; top < block.rows; top += kPatchRows) {
@@ -30,7 +32,7 @@ void AdjointProducts<E>::add_rows(Strip strip, Index first_row, RowBlock<E> bloc
       const Index end = std::min(first + kPatchCols, strip.end);
       const View<E> patch = patches.block(0, 0, end - first, rows.rows);
       const View<double> abs_patch = abs_patches.block(0, 0, end - first, rows.rows);
-      fill_patch(scaling_, first_row + top, first, rows, patch);
+      fill_patch(scaling_, first_row + top, first, rows, patch, first_col);
       magnitudes<E>(patch, abs_patch);
       is_doubled() ? add_doubled_product<E>(patch, y, sums_, first)
                    : blas::gemm<E>(1, Op::plain, patch, y, 1, carry_.row_range(first, end));

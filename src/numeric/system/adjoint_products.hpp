@@ -18,7 +18,8 @@ class AdjointProducts {
   // `scaling` and `y` must outlive this.
   AdjointProducts(const Scaling& scaling, View<const E> y, Summation summation = Summation::working);
 
-  void add_rows(Strip strip, Index first_row, RowBlock<E> block);
+  // The block may be a tile, which begins at `first_col` and covers the strip.
+  void add_rows(Strip strip, Index first_row, RowBlock<E> block, Index first_col = 0);
   const Products<E>& sums() const { return sums_; }
 
  private:

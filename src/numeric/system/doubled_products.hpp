@@ -10,7 +10,7 @@ template <Entry E>
 void add_doubled_product(In<E> a, In<E> x, const Products<E>& sums, Index first);
 
 // As multiply_rows(), in either summation. It fills the block's rows of `sums`, which are zeros, from `first`
-// on.
+// on. If they are doubled, it adds to them, so that the rows may come in tiles.
 template <Entry E>
 void multiply_rows_into(const Scaling& scaling, PlacedRows<E> rows, In<E> x, const Products<E>& sums,
                         Index first);

@@ -18,14 +18,15 @@ FARSOLVE_VECTORIZED void scale_modestly(const E* a, double row_scale, std::span<
 }  // namespace
 
 template <Entry E>
-void fill_patch(const Scaling& scaling, Index first_row, Index first_col, RowBlock<E> block, View<E> patch) {
+void fill_patch(const Scaling& scaling, Index first_row, Index first_col, RowBlock<E> block, View<E> patch,
+                Index origin) {
   const auto cols = std::span(scaling.col_exponents).subspan(first_col, patch.rows);
   const bool modest_cols = std::ranges::all_of(cols, is_modest);
   double col_scales[kPatchCols];
   if (modest_cols) std::ranges::transform(cols, col_scales, power_of_two);
   for (Index i = 0; i < patch.cols; ++i) {
     const int row = scaling.row_exponents[first_row + i];
-    const E* a = &block.row(i)[first_col];
+    const E* a = &block.row(i)[first_col - origin];
     if (modest_cols && is_modest(row)) {
       scale_modestly(a, power_of_two(row), std::span(col_scales, patch.rows), patch.column(i));
       continue;
@@ -35,7 +36,7 @@ void fill_patch(const Scaling& scaling, Index first_row, Index first_col, RowBlo
   }
 }
 
-#define INSTANTIATE(E) template void fill_patch(const Scaling&, Index, Index, RowBlock<E>, View<E>);
+#define INSTANTIATE(E) template void fill_patch(const Scaling&, Index, Index, RowBlock<E>, View<E>, Index);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

@@ -55,8 +55,8 @@ std::unique_ptr<EpochRun> DenseRun::begin(const EpochContext& context,
   const std::vector<lu::WorkerSlot> slots = paced_worker_slots(job, context.worker_group, {});
   lu::Grid grid(slots, job.row_groups());
   const pb::Attempt attempt = fitted_to_memory(*fresh, context, slots, grid.groups());
-  const lu::Layout layout = grid.deal(job.n(), attempt.panel_width(), job.matrix().rows_per_part(),
-                                      context.input.sites(), expects_pauses(context));
+  const lu::Layout layout = context.input.deal_rows(grid, attempt.panel_width(), job.matrix().rows_per_part(),
+                                                    expects_pauses(context));
   context.job_journal.start_attempt(attempt, layout.steps(), encode(layout));
   return std::make_unique<DenseRun>(context, grid.place(layout));
 }

@@ -64,7 +64,7 @@ numeric::RemoteSystem<E> DistributedFactors::as_remote(const numeric::Scaling& s
     return numeric::RemoteSystem<E>{
         .scaling = scaling,
         .factor_roundoff = std::numeric_limits<numeric::RealOf<T>>::epsilon() / 2,
-        .solve = [this, &log](Op op, View<const E> b) { return solve<T>(op, b, log.winners_since(0)); }};
+        .solve = [this, &log](Op op, View<const E> b) { return solve<T>(op, b, winners_in(log)); }};
   };
   return precision_ == pb::FP32 ? with_factors_of(numeric::LowPrecision<E>{}) : with_factors_of(E{});
 }
@@ -74,9 +74,15 @@ template numeric::RemoteSystem<double> DistributedFactors::as_remote(const numer
 template numeric::RemoteSystem<numeric::Complex> DistributedFactors::as_remote(const numeric::Scaling&,
                                                                                const lu::PanelLog&);
 
+std::vector<Index> DistributedFactors::winners_in(const lu::PanelLog& log) const {
+  std::vector<Index> rows;
+  for (const Index position : log.winners_since(0)) rows.push_back(input_.shape().rows.member(position));
+  return rows;
+}
+
 bool DistributedFactors::is_negative(const lu::PanelLog& log) {
   validate(std::ssize(log.winners_since(0)) == layout_.n(), "a finished factorisation has all its winners");
-  bool negative = numeric::is_odd(log.winners_since(0)) != numeric::is_odd(columns_);
+  bool negative = numeric::is_odd(winners_in(log)) != numeric::is_odd(columns_);
   for_each_index(std::ssize(bands_.slabs), std::ssize(bands_.slabs), [&](Index number) {
     const lu::Slab& slab = bands_.slabs[number];
     if (!slab.serves(lu::Triangle::upper)) return;

@@ -26,6 +26,8 @@ class DistributedFactors {
   Index solves() const { return solves_; }    // begun so far
 
  private:
+  // In the user's numbering.
+  std::vector<Index> winners_in(const lu::PanelLog& log) const;
   Buffer pass(wire::InputPass::Task task, Buffer payload, const std::vector<Index>& empty_tiles);
   template <numeric::Scalar T, numeric::Entry E>
   numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b, std::span<const Index> winners);

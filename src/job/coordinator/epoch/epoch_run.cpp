@@ -68,8 +68,7 @@ EpochRun::EpochRun(const EpochContext& context)
       input_(context.input),
       carried_(context.carried),
       matrix_(worker_group_.peers(),
-              {job_journal_.epoch(), kCoordinatorsStream, services_.settings.chunk_bytes},
-              matrix_shape(job_journal_.job())),
+              {job_journal_.epoch(), kCoordinatorsStream, services_.settings.chunk_bytes}, input_.shape()),
       clock_(now()) {
   if (carried_.rhs && !carried_.rhs->serves(job_journal_.attempt())) carried_.rhs.reset();
   carried_.reply_cache.begin_epoch(services_, job_journal_.job(),

@@ -1,10 +1,14 @@
 #include "job/coordinator/low_rank/analyse.hpp"
 
+#include "matrix/sample.hpp"
 #include "numeric/low_rank/compression/sample_places.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
+
+// Of a strip's slabs. A glance looks at few columns, but for a sparse matrix, whose slabs all fit in this.
+constexpr Bytes kBytesForGlance = 12 * kMiB;
 
 Surveyor surveyor_of(DistributedMatrix& matrix) {
   const auto find_neighbours = [&matrix](const numeric::Scaling& scaling) {
@@ -20,18 +24,17 @@ Surveyor surveyor_of(DistributedMatrix& matrix) {
 }
 
 Sampled sample(const Services& services, const Input& input, const pb::Job& job, Index count, double place) {
-  const matrix::Shape shape = matrix_shape(job);
+  const matrix::Shape& shape = input.shape();
   const std::vector<matrix::Part> parts = input.sample(ceil_div(count, shape.rows.largest()), place);
   const matrix::Rows rows(open_source(services, job, input.patch_holders()), parts, std::ssize(parts));
-  std::vector<Buffer> pieces(parts.size());
-  rows.for_each_part(
-      [&](const matrix::Part& part) { pieces[part.index - parts[0].index] = rows.read(part); });
-  Sampled sampled;
-  offload(Lane::compute, [&] {
-    const Buffer all = pieces.size() == 1 ? pieces[0] : concatenate(pieces);
-    sampled = with_entry(shape.dtype, [&]<class E>(E) { return judge_sample(rows.rows_in<E>(all)); });
+  matrix::TileScan scan{count};
+  if (count <= numeric::low_rank::kGlanceRows) scan.most_bytes = kBytesForGlance;
+  return with_entry(shape.dtype, [&]<class E>(E) {
+    const numeric::Matrix<E> columns = matrix::read_sample<E>(rows, scan);
+    Sampled sampled;
+    offload(Lane::compute, [&] { sampled = judge_sample<E>({columns.data, columns.cols, columns.rows}); });
+    return sampled;
   });
-  return sampled;
 }
 
 }  // namespace

@@ -1,9 +1,12 @@
 #include "job/coordinator/low_rank/part_mender.hpp"
 
+#include <ranges>
+
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "farsolve/parts.pb.h"
 #include "matrix/manifest/manifest.hpp"
+#include "matrix/sources/part_blocks.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -42,6 +45,7 @@ void PartMender::run() {
     for (const Member& worker : services_.directory.workers())
       watchers.spawn([this, worker] { watch(worker); });
     await_missing();
+    found_.clear();
     std::ignore = capture([this] { request_.withdraw(); });
     job_.clear_reason();
     if (outsider_) {
@@ -73,7 +77,11 @@ void PartMender::await_missing() {
           error(Code::unavailable, "{} parts of A were lost, and are not sent again", posted_.size()));
     }
     job_.set_reason(kWaitingForParts);
-    const Status asked = capture([this] { request_.ask_for(posted_); });
+    const Status asked = capture([this] {
+      std::set<Index> blocks;
+      for (const matrix::Part& block : lacking()) blocks.insert(block.index);
+      if (!blocks.empty()) request_.ask_for(blocks);
+    });
     if (!asked && asked.error().code != Code::unavailable) asked.value();
   }
 }
@@ -83,28 +91,58 @@ void PartMender::watch(const Member& worker) {
   for (;; sleep_for(kBetweenLooksForParts)) {
     wire::AwaitParts request;
     request.set_bucket(matrix_.shape().bucket);
-    for (const Index part : missing_) *request.add_parts() = matrix_.parts()[part].block;
+    for (const matrix::Part& block : lacking()) *request.add_parts() = encode(block);
     const auto reply = services_.rpc.call<wire::AwaitParts>(worker.address, request, kPatienceWithSenders);
     if (!reply) continue;
-    const auto is_outside = [&] { return !id || worker_group_.is_lost(*id); };
-    if (is_outside()) sleep_for(kTimeToReturn);
+    if (!id || worker_group_.is_lost(*id)) sleep_for(kTimeToReturn);
+    for (const matrix::Part& block : decode(reply->message.parts()))
+      found_.try_emplace({block.index, matrix::raw_digest_of(block.digest)},
+                         matrix::Part{block.index, block.digest, {worker.name}});
+    if (!reply->message.parts().empty()) take_found();
+  }
+}
+
+std::vector<matrix::Part> PartMender::blocks_of(Index part) const {
+  std::vector<matrix::Part> blocks = matrix::blocks_of(decode(matrix_.parts()[part].block));
+  for (matrix::Part& block : blocks) {
+    const auto found = found_.find({block.index, matrix::raw_digest_of(block.digest)});
+    found == found_.end() ? block.holders.clear() : void(block = found->second);
+  }
+  return blocks;
+}
+
+std::vector<matrix::Part> PartMender::lacking() const {
+  std::vector<matrix::Part> blocks;
+  for (const Index part : missing_)
+    std::ranges::copy_if(blocks_of(part), std::back_inserter(blocks),
+                         [](const auto& block) { return block.holders.empty(); });
+  return blocks;
+}
+
+// A strip's slabs may turn up on several workers. The one with most of them reads it.
+void PartMender::take_found() {
+  std::map<std::string, std::vector<matrix::Part>> by_holder;
+  for (const Index index : missing_) {
+    const std::vector<matrix::Part> blocks = blocks_of(index);
+    if (std::ranges::any_of(blocks, [](const auto& block) { return block.holders.empty(); })) continue;
+    for (const matrix::Part& block : blocks) found_.erase({block.index, matrix::raw_digest_of(block.digest)});
+    const matrix::Part part = matrix::part_of(index, blocks);
+    by_holder[part.holders[0]].push_back(part);
+  }
+  for (const auto& [holder, parts] : by_holder) {
+    const std::optional<WorkerId> id = worker_group_.find(holder);
     const bool may_stay_outside =
-        std::ranges::count_if(outside_, [&](const auto& entry) { return entry.second == worker.name; }) +
-            reply->message.parts_size() <=
-        kMostPartsOutside;
-    for (const wire::StoredBlock& found : reply->message.parts()) {
-      if (!missing_.contains(found.index())) continue;
-      PlacedPart part = matrix_.parts()[found.index()];
-      if (matrix::raw_digest_of(found.digest()) != matrix::raw_digest_of(part.block.digest())) continue;
-      part.block.set_digest(found.digest());
-      assign(part.block.mutable_holders(), std::array{worker.name});
-      if (!is_outside()) {
+        std::ranges::count(std::views::values(outside_), holder) + std::ssize(parts) <= kMostPartsOutside;
+    for (const matrix::Part& found : parts) {
+      PlacedPart part = matrix_.parts()[found.index];
+      part.block = encode(found);
+      if (id && !worker_group_.is_lost(*id)) {
         matrix_.move({part.block, {*id}});
       } else if (may_stay_outside) {
         probe("low_rank.found_part_outside_epoch");
-        matrix_.move(part), outside_[found.index()] = worker.name;
+        matrix_.move(part), outside_[found.index] = holder;
       } else {
-        outsider_ = worker.name;
+        outsider_ = holder;
       }
     }
   }

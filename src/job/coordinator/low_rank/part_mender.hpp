@@ -31,6 +31,10 @@ class PartMender {
   void find_missing();
   void await_missing();
   [[noreturn]] void watch(const Member& worker);
+  // With no holder, unless it has turned up.
+  std::vector<matrix::Part> blocks_of(Index part) const;
+  std::vector<matrix::Part> lacking() const;
+  void take_found();
   void post(std::span<const wire::StoredBlock> parts);
 
   const Services& services_;
@@ -43,6 +47,8 @@ class PartMender {
   std::set<Index> posted_;                // as being on their way
   std::map<Index, std::string> outside_;  // parts on workers that the epoch lacks
   std::optional<std::string> outsider_;   // one of those that has too many
+  // The blocks that have turned up, by index and content, until their parts are whole.
+  std::map<std::pair<Index, Digest>, matrix::Part> found_;
   Signal changed_;
 };
 

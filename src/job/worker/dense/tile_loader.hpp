@@ -34,7 +34,8 @@ class TileLoader {
   Factors& factors_;
   const lu::Layout& layout_;
   const wire::Prepare& plan_;
-  std::map<std::pair<Index, bool>, Delivery> deliveries_;  // by part, and whether its columns are scaled
+  // By the first row, the first single column, and whether the columns are scaled.
+  std::map<std::tuple<Index, Index, bool>, Delivery> deliveries_;
 };
 
 }  // namespace farsolve::job

@@ -16,7 +16,8 @@ struct TileId {
   auto operator<=>(const TileId&) const = default;
 };
 
-// How one attempt cuts the matrix into tiles. A row group is a set of whole parts of the stored input.
+// How one attempt cuts the matrix into tiles. Its rows are numbered as they are stored, and a row group is a
+// set of whole parts: those of a raw input, or as many rows of a strip.
 class Layout {
  public:
   Layout(Index n, Index panel_width, Index rows_per_part, std::vector<Index> group_of_part,

@@ -106,7 +106,8 @@ Grid::Grid(std::vector<WorkerSlot> worker_slots, Index groups) : worker_slots_(s
 }
 
 Layout Grid::deal(Index n, Index panel_width, Index rows_per_part,
-                  std::span<const std::vector<SiteId>> copies, bool expects_pauses) {
+                  std::span<const std::vector<SiteId>> copies, bool expects_pauses,
+                  std::span<const Index> order) {
   std::vector<double> weights;
   for (const Team& team : teams_) weights.push_back(team.speed);
   Turns turns(weights);
@@ -114,16 +115,17 @@ Layout Grid::deal(Index n, Index panel_width, Index rows_per_part,
   // Groups are numbered as they first get a part, so that none is empty.
   std::map<Index, Index> group_of_team;
   std::vector<Team> used;
-  std::vector<Index> group_of_part;
-  for (const auto& sites : copies) {
+  std::vector<Index> group_of_part(copies.size());
+  for (Index turn = 0; turn < std::ssize(copies); ++turn) {
+    const Index part = order.empty() ? turn : order[turn];
     std::optional<Index> nearby;
-    for (const SiteId site : sites) {
+    for (const SiteId site : copies[part]) {
       if (!nearby) nearby = turns.most_owed([&](Index t) { return teams_[t].site == site; }, kDealingSlack);
     }
     const Index team = turns.take(nearby);
     const auto [entry, fresh] = group_of_team.try_emplace(team, std::ssize(used));
     if (fresh) used.push_back(teams_[team]);
-    group_of_part.push_back(entry->second);
+    group_of_part[part] = entry->second;
   }
   teams_ = std::move(used);
   return {n, panel_width, rows_per_part, std::move(group_of_part), expects_pauses};

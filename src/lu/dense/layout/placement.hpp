@@ -27,8 +27,9 @@ class Grid {
 
   // Deals parts to row groups evenly along the matrix, each to a site that stores it where that is
   // possible. copies[p] lists the sites that store part p, best first.
+  // The parts take their turns in that order, if there is one.
   Layout deal(Index n, Index panel_width, Index rows_per_part, std::span<const std::vector<SiteId>> copies,
-              bool expects_pauses = false);
+              bool expects_pauses = false, std::span<const Index> order = {});
   Placement place(const Layout& layout) const;
 
  private:

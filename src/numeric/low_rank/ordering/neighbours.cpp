@@ -40,35 +40,46 @@ FARSOLVE_VECTORIZED void largest_of_cells(const E* row, const double* factors, I
   }
 }
 
-using Candidate = std::pair<double, std::int32_t>;  // minus the size, and the column
+template <Entry E>
+struct Record {
+  std::array<E, kNeighbours> values;
+  std::array<std::int32_t, kNeighbours> columns;
+
+  void offer(E value, std::int32_t column) {
+    const auto comes_before = [&, size = size_of(value)](Index k) {
+      return size > size_of(values[k]) || (size == size_of(values[k]) && column < columns[k]);
+    };
+    Index k = kNeighbours;
+    for (; k > 0 && comes_before(k - 1); --k) {
+      if (k < kNeighbours) values[k] = values[k - 1], columns[k] = columns[k - 1];
+    }
+    if (k < kNeighbours) values[k] = value, columns[k] = column;
+  }
+};
 
 // At least kNeighbours entries reach the largest of the kNeighbours-th cell, so few need a closer look.
+// `numbers` is empty for a whole row.
 template <Entry E>
-std::vector<Candidate> largest_entries(std::span<const E> row, const double* factors) {
+void take_largest(std::span<const E> row, int exponent, const double* factors, std::span<const Index> numbers,
+                  std::vector<double>& largest, Record<E>& record) {
   const Index n = std::ssize(row);
-  std::vector<double> largest(ceil_div(n, kRun) * kLanes);
+  const double scale = power_of_two(exponent), unscale = power_of_two(-exponent);
+  largest.resize(ceil_div(n, kRun) * kLanes);
   largest_of_cells(row.data(), factors, n, largest.data());
-  double threshold = std::numeric_limits<double>::denorm_min();
+  double threshold =
+      std::max(std::numeric_limits<double>::denorm_min(), size_of(record.values.back()) * unscale);
   if (std::array<double, kNeighbours> top; std::ssize(largest) >= kNeighbours) {
     std::ranges::partial_sort_copy(largest, top, std::greater{});
     threshold = std::max(threshold, top.back());
   }
-  std::vector<Candidate> heap;  // the least on top
   for (Index cell = 0; cell < std::ssize(largest); ++cell) {
     const Index first = cell / kLanes * kRun, end = std::min(n, first + kRun);
     for (Index j = first + cell % kLanes; largest[cell] >= threshold && j < end; j += kLanes) {
-      const double size = size_of(row[j]) * factors[j];
-      if (!(size >= threshold)) continue;
-      heap.emplace_back(-size, std::int32_t(j));
-      std::ranges::push_heap(heap);
-      if (std::ssize(heap) <= kNeighbours) continue;
-      std::ranges::pop_heap(heap);
-      heap.pop_back();
-      threshold = -heap.front().first;
+      if (!(size_of(row[j]) * factors[j] >= threshold)) continue;
+      record.offer(row[j] * (scale * factors[j]), std::int32_t(numbers.empty() ? j : numbers[j]));
+      threshold = std::max(threshold, size_of(record.values.back()) * unscale);
     }
   }
-  std::ranges::sort(heap);
-  return heap;
 }
 
 }  // namespace
@@ -125,33 +136,39 @@ NeighbourSearch::NeighbourSearch(const Scaling& scaling)
 
 template <Entry E>
 void NeighbourSearch::find(Index first_row, RowBlock<E> block, std::span<std::byte> records) const {
-  struct Record {
-    std::array<E, kNeighbours> values;
-    std::array<std::int32_t, kNeighbours> columns;
-  };
-  require(records.size() == block.rows * sizeof(Record) && block.n == std::ssize(factors_),
+  require(block.n == std::ssize(factors_), "the rows are whole");
+  std::ranges::fill(records, std::byte{});
+  extend(first_row, 0, {}, block, records);
+}
+
+template <Entry E>
+void NeighbourSearch::extend(Index first_row, Index first_col, std::span<const Index> numbers,
+                             RowBlock<E> tile, std::span<std::byte> records) const {
+  require(records.size() == tile.rows * sizeof(Record<E>) && first_col + tile.n <= std::ssize(factors_),
           "there is a record for every row");
   std::vector<E> scaled;
-  for (Index i = 0; i < block.rows; ++i) {
-    std::span<const E> row = block.row(i);
+  std::vector<double> largest;
+  for (Index i = 0; i < tile.rows; ++i) {
+    std::span<const E> row = tile.row(i);
     int exponent = scaling_.row_exponents[first_row + i];
     if (has_extreme_columns_ || !is_moderate(exponent)) {
       scaled.assign(row.begin(), row.end());
-      for (Index k = 0; double& number : as_reals(std::span(scaled)))
+      for (Index k = first_col * kRealsIn<E>; double& number : as_reals(std::span(scaled)))
         number =
             std::ldexp(number, exponent + has_extreme_columns_ * scaling_.col_exponents[k++ / kRealsIn<E>]);
       row = scaled, exponent = 0;
     }
-    Record record{};
-    for (Index k = 0; const auto& [size, j] : largest_entries(row, factors_.data())) {
-      record.values[k] = row[j] * (power_of_two(exponent) * factors_[j]);
-      record.columns[k++] = j;
-    }
+    Record<E> record;
+    std::memcpy(static_cast<void*>(&record), &records[i * sizeof record], sizeof record);
+    take_largest(row, exponent, &factors_[first_col], numbers, largest, record);
     std::memcpy(&records[i * sizeof record], &record, sizeof record);
   }
 }
 
-#define INSTANTIATE(E) template void NeighbourSearch::find<E>(Index, RowBlock<E>, std::span<std::byte>) const;
+#define INSTANTIATE(E)                                                                        \
+  template void NeighbourSearch::find<E>(Index, RowBlock<E>, std::span<std::byte>) const;     \
+  template void NeighbourSearch::extend<E>(Index, Index, std::span<const Index>, RowBlock<E>, \
+                                           std::span<std::byte>) const;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

@@ -58,6 +58,12 @@ class NeighbourSearch {
   // Writes a record for each row of the block.
   template <Entry E>
   void find(Index first_row, RowBlock<E> block, std::span<std::byte> records) const;
+  // The same for rows that come in tiles, in any order: the records, which are zeros at first, take in the
+  // tile's entries. Its columns have these numbers, which go into the records and break ties, and they begin
+  // at `first_col` in the scaling.
+  template <Entry E>
+  void extend(Index first_row, Index first_col, std::span<const Index> numbers, RowBlock<E> tile,
+              std::span<std::byte> records) const;
 
  private:
   const Scaling& scaling_;

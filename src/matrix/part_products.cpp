@@ -1,0 +1,122 @@
+#include "matrix/part_products.hpp"
+
+#include "numeric/system/wide_products.hpp"
+
+namespace farsolve::matrix {
+namespace {
+
+using numeric::ProductViews;
+using numeric::View;
+
+// A part's product, to which each tile adds its own in extra precision.
+template <numeric::Entry E>
+class Sums {
+ public:
+  Sums(Index rows, Index cols)
+      : rows_(rows), cols_(cols), bytes_(Buffer::allocate(rows * cols * kSumBytes<E>)) {}
+
+  // For a tile's product, or for the whole one.
+  ProductViews<E> views(Index first, Index end) const {
+    auto* const signed_sum = reinterpret_cast<E*>(bytes_.data());
+    return {
+        View<E>{signed_sum, rows_, cols_, rows_}.row_range(first, end),
+        View<double>{reinterpret_cast<double*>(signed_sum + rows_ * cols_), rows_, cols_, rows_}.row_range(
+            first, end)};
+  }
+  ProductViews<E> views() const { return views(0, rows_); }
+
+  // Once the views have the tile's product. The last tile leaves the whole product there.
+  void take(const Tile& tile, Index n) {
+    require(tile.rows == rows_, "a tile has all the rows of its part, unless it has all their columns");
+    if (tile.first_col == 0) totals_.assign(rows_ * cols_, {});
+    const auto [signed_sum, absolute_sum] = views();
+    for (Index i = 0; i < rows_ * cols_; ++i)
+      totals_[i].with_signs += signed_sum.data[i], totals_[i].absolute += absolute_sum.data[i];
+    for (Index i = 0; tile.first_col + tile.cols == n && i < rows_ * cols_; ++i)
+      signed_sum.data[i] = E(totals_[i].with_signs), absolute_sum.data[i] = double(totals_[i].absolute);
+  }
+
+  const Buffer& bytes() const { return bytes_; }
+
+ private:
+  Index rows_, cols_;
+  Buffer bytes_;
+  std::vector<numeric::RowSums<E>> totals_;
+};
+
+template <numeric::Entry E>
+void multiply_tile(const Tile& tile, const numeric::Scaling& scaling, std::span<const View<const E>> xs,
+                   std::span<Sums<E>> sums, bool only_signed) {
+  std::vector<View<const E>> runs;
+  std::vector<ProductViews<E>> views;
+  for (const View<const E>& x : xs) runs.push_back(x.row_range(tile.first_col, tile.first_col + tile.cols));
+  for (const Sums<E>& one : sums) views.push_back(one.views());
+  numeric::multiply_together<E>(scaling_of(tile, scaling),
+                                std::array{numeric::PlacedRows<E>{0, entries_of<E>(tile)}}, runs, views,
+                                only_signed);
+  for (Sums<E>& one : sums) one.take(tile, xs[0].rows);
+}
+
+}  // namespace
+
+// The time goes on moving or decoding the entries, so they are used while the cache has them.
+template <numeric::Entry E>
+Buffer multiply(const Rows& rows, const Part& part, const numeric::Scaling& scaling, numeric::In<E> x) {
+  Sums<E> sums(rows.shape().rows_in(part.index), x.cols);
+  rows.sweep(part, [&](const Tile& tile) {
+    const Index first = tile.first_row - rows.shape().start(part.index);
+    const auto [signed_sum, absolute_sum] = sums.views(first, first + tile.rows);
+    if (tile.cols == x.rows)
+      return numeric::multiply_rows<E>(scaling, tile.first_row, entries_of<E>(tile), x, signed_sum,
+                                       absolute_sum);
+    numeric::multiply_rows<E>(scaling_of(tile, scaling), 0, entries_of<E>(tile),
+                              x.row_range(tile.first_col, tile.first_col + tile.cols), signed_sum,
+                              absolute_sum);
+    sums.take(tile, x.rows);
+  });
+  return sums.bytes();
+}
+
+// A strip is tall enough by itself. Raw parts are multiplied at once, so that X comes from memory only once.
+template <numeric::Entry E>
+std::vector<Buffer> multiply_together(const Rows& rows, std::span<const Part> parts,
+                                      const numeric::Scaling& scaling, std::span<const View<const E>> xs,
+                                      bool only_signed) {
+  const Shape& shape = rows.shape();
+  std::vector<Sums<E>> sums;
+  for (const Part& part : parts) {
+    for (const View<const E>& x : xs) sums.emplace_back(shape.rows_in(part.index), x.cols);
+  }
+  if (shape.is_coded()) {
+    for (std::size_t i = 0; i < parts.size(); ++i) {
+      const auto of_part = std::span(sums).subspan(i * xs.size(), xs.size());
+      rows.scan_tiles(parts[i],
+                      [&](const Tile& tile) { multiply_tile<E>(tile, scaling, xs, of_part, only_signed); });
+    }
+  } else {
+    std::vector<Buffer> stored;
+    std::vector<numeric::PlacedRows<E>> blocks;
+    std::vector<ProductViews<E>> views;
+    for (const Part& part : parts) {
+      const Buffer& bytes = stored.emplace_back(rows.source().read(part));
+      validate(bytes.size() == shape.rows_in(part.index) * shape.row_size(),
+               "a stored part has all its rows");
+      blocks.push_back(
+          {shape.start(part.index), {bytes.as<const E>().data(), shape.rows_in(part.index), shape.n}});
+    }
+    for (const Sums<E>& one : sums) views.push_back(one.views());
+    offload(Lane::compute, [&] { numeric::multiply_together<E>(scaling, blocks, xs, views, only_signed); });
+  }
+  std::vector<Buffer> results;
+  for (const Sums<E>& one : sums) results.push_back(one.bytes());
+  return results;
+}
+
+#define INSTANTIATE(E)                                                                            \
+  template Buffer multiply<E>(const Rows&, const Part&, const numeric::Scaling&, numeric::In<E>); \
+  template std::vector<Buffer> multiply_together<E>(                                              \
+      const Rows&, std::span<const Part>, const numeric::Scaling&, std::span<const View<const E>>, bool);
+using numeric::Complex;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::matrix

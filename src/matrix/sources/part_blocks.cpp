@@ -1,0 +1,65 @@
+#include "matrix/sources/part_blocks.hpp"
+
+#include <cstring>
+
+#include "core/api/parts.hpp"
+#include "core/validation.hpp"
+#include "store/coding/block_name.hpp"
+
+namespace farsolve::matrix {
+namespace {
+
+// Each of a strip's names follows a byte with its length, so they are never as short as one SHA-256.
+bool lists_names(const Digest& digest) { return digest.size() > store::kDigestSize; }
+
+std::vector<std::string> holders_of_most(std::span<const Part> blocks) {
+  std::vector<std::pair<std::string, Index>> counts;
+  for (const Part& block : blocks) {
+    for (const std::string& holder : block.holders) {
+      const auto known = std::ranges::find(counts, holder, [](const auto& one) { return one.first; });
+      known == counts.end() ? void(counts.emplace_back(holder, 1)) : void(++known->second);
+    }
+  }
+  Index most = 0;
+  for (const auto& [holder, count] : counts) most = std::max(most, count);
+  std::vector<std::string> holders;
+  for (const auto& [holder, count] : counts) {
+    if (count == most) holders.push_back(holder);
+  }
+  return holders;
+}
+
+}  // namespace
+
+std::vector<Part> blocks_of(const Part& part) {
+  if (!lists_names(part.digest)) return {part};
+  std::vector<Part> blocks;
+  for (std::string_view left = part.digest; !left.empty();
+       left.remove_prefix(1 + blocks.back().digest.size())) {
+    const std::size_t size = std::uint8_t(left[0]);
+    validate(size < left.size() && size >= store::kDigestSize, "a strip lists the names of its slabs");
+    blocks.push_back({0, Digest(left.substr(1, size)), part.holders});
+  }
+  validate(is_below(part.index, kMaxOrder), "a strip is in a matrix");
+  for (Index index = part.index * std::ssize(blocks); Part & block : blocks) block.index = index++;
+  return blocks;
+}
+
+Part part_of(Index index, std::span<const Part> blocks) {
+  Part part{index, {}, holders_of_most(blocks)};
+  if (blocks.size() == 1 && !lists_names(blocks[0].digest)) return part.digest = blocks[0].digest, part;
+  for (const Part& block : blocks) part.digest += char(block.digest.size()) + block.digest;
+  return part;
+}
+
+PartMark mark_of(const Digest& digest) {
+  PartMark all = 0;
+  for (const Part& block : blocks_of({0, digest})) {
+    PartMark mark = 0;
+    std::memcpy(&mark, block.digest.data(), std::min(sizeof mark, block.digest.size()));
+    all = all * 0x9e3779b97f4a7c15 + mark;
+  }
+  return all;
+}
+
+}  // namespace farsolve::matrix

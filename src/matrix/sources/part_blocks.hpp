@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+
+#include "matrix/sources/source.hpp"
+
+// A part of a raw matrix is one block of the store, and its digest is that block's name. A strip is a block
+// for each band, and its digest is all their names. So whoever is told of a part can read it.
+namespace farsolve::matrix {
+
+// Each as a Part, with the index and the name of the block, and the holders of the part. A slab that has not
+// been seen is named by its content alone.
+std::vector<Part> blocks_of(const Part& part);
+
+// The reverse. A strip's holders are those that have all its slabs, or else those that have most.
+Part part_of(Index index, std::span<const Part> blocks);
+
+// Enough of a part's digest to tell it from another version that an upload may have held. It is the same for
+// all codings of a strip.
+using PartMark = std::uint64_t;
+PartMark mark_of(const Digest& digest);
+
+}  // namespace farsolve::matrix
