@@ -5,6 +5,7 @@
 #include "job/passes/open_source.hpp"
 #include "matrix/rows.hpp"
 #include "numeric/stated_scaling.hpp"
+#include "numeric/system/products.hpp"
 
 namespace farsolve::job {
 
