@@ -15,7 +15,7 @@ Result<Outline> outline_of(std::string_view coded) {
 
 Decoder::Decoder(const Kernels& kernels) : kernels_(kernels), integers_(kernels), residual_(kernels) {}
 
-Status Decoder::decode(std::string_view coded, Tile into) {
+Status Decoder::decode(std::string_view coded, Tile into, Index most_rows) {
   require(into.stride >= into.shape.row_numbers(), "a tile's rows do not overlap");
   const DefaultArithmetic arithmetic;
   return capture([&] {
@@ -24,10 +24,11 @@ Status Decoder::decode(std::string_view coded, Tile into) {
     ByteReader tree(rest.field());
     walk(tree, {.shape = into.shape}, [&](const Piece& piece, const Factors* factors) {
       const Tile place = into.block(piece.row, piece.col, piece.shape.rows, piece.shape.cols);
-      if (piece.part == Part::whole) return decode_leaf(rest, factors, place);
+      const Index rows = std::clamp<Index>(most_rows - piece.row, 0, piece.shape.rows);
+      if (piece.part == Part::whole) return decode_leaf(rest, factors, place, rows);
       const Tile part{part_.reserve(piece.shape.numbers()), piece.shape, piece.shape.cols};
-      decode_leaf(rest, factors, part);
-      for (Index i = 0; i < piece.shape.rows; ++i) {
+      decode_leaf(rest, factors, part, rows);
+      for (Index i = 0; i < rows; ++i) {
         double* const row = place[i] + (piece.part == Part::imaginary);
         for (Index j = 0; j < piece.shape.cols; ++j) row[2 * j] = part[i][j];
       }
@@ -71,9 +72,10 @@ void Decoder::walk(ByteReader& tree, const Piece& piece, const Visit& visit) {
   expect(false, "its nodes are of known kinds");
 }
 
-void Decoder::decode_leaf(ByteReader& rest, const Factors* factors, Tile into) {
+void Decoder::decode_leaf(ByteReader& rest, const Factors* factors, Tile into, Index rows) {
   if (factors == nullptr) return plain_.read(rest, into);
-  integers_.start(rest), residual_.read(integers_, *factors, into), integers_.finish();
+  integers_.start(rest), residual_.read(integers_, *factors, into.block(0, 0, rows, into.shape.cols));
+  if (rows == into.shape.rows) integers_.finish();
 }
 
 }  // namespace farsolve::codec

@@ -33,8 +33,8 @@ class Decoder {
   explicit Decoder(const Kernels& kernels = fastest_kernels());
 
   // `into` must have the coded shape, which bounds the time and the memory. After a failure it holds
-  // anything.
-  Status decode(std::string_view coded, Tile into);
+  // anything, and so do its rows after the first `most_rows`, which are not checked.
+  Status decode(std::string_view coded, Tile into, Index most_rows = kLongestSide);
 
   // The leaves cover each number of the tile once.
   Result<std::vector<Leaf>> factors(std::string_view coded);
@@ -43,7 +43,7 @@ class Decoder {
   // The factors are null if the piece has none.
   using Visit = std::function<void(const Piece&, const Factors*)>;
   void walk(ByteReader& tree, const Piece& piece, const Visit& visit);
-  void decode_leaf(ByteReader& rest, const Factors* factors, Tile into);
+  void decode_leaf(ByteReader& rest, const Factors* factors, Tile into, Index rows);
 
   const Kernels& kernels_;
   IntegerReader integers_;

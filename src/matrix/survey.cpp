@@ -73,7 +73,7 @@ void Surveys::note(store::Store& store, const std::shared_ptr<const codec::Cut>&
   if (!unfinished.slabs.emplace(block.index, Part{block.index, block.digest}).second) return;
   unfinished.magnitudes.add(*slab.magnitudes_);
   if (std::ssize(unfinished.slabs) < cut->bands()) return;
-  if (!finishing_) finishing_.emplace();
+  if (!finishing_) finishing_.emplace(this_runtime());
   finishing_->spawn([&store, survey, cut, strip] {
     const auto turn = survey->turn.acquire();
     const Unfinished whole = std::move(survey->unfinished.extract(strip).mapped());

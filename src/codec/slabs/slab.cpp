@@ -45,18 +45,20 @@ Result<Slab> Slab::parse(const Cut& cut, Index index, std::string_view bytes) {
   return parsed;
 }
 
-Status Slab::decode(const Visit& visit) const {
+Status Slab::decode(const Visit& visit, Index most_rows) const {
   static Spares<Workbench>& benches = *new Spares<Workbench>;  // threads may outlive the statics
   Status outcome;
   benches.use_one([&](Workbench& bench) {
     for (const CodedTile& tile : tiles_) {
       const Tile numbers{bench.numbers.reserve(tile.shape.numbers()), tile.shape, tile.shape.row_numbers()};
-      if (const Status decoded = bench.decoder.decode(tile.bytes, numbers); !decoded) {
+      if (const Status decoded = bench.decoder.decode(tile.bytes, numbers, most_rows); !decoded) {
         outcome = error(Code::corrupt, "In tile {} of strip {}, {}.", tile.cluster, strip_,
                         decoded.error().message);
         return;
       }
-      visit(cut_->rows().cluster(strip_), cut_->cols().cluster(tile.cluster), numbers);
+      const Index rows = std::min(most_rows, tile.shape.rows);
+      visit(cut_->rows().cluster(strip_).first(rows), cut_->cols().cluster(tile.cluster),
+            numbers.block(0, 0, rows, tile.shape.cols));
     }
   });
   return outcome;

@@ -26,9 +26,10 @@ class Slab {
   std::span<const CodedTile> tiles() const { return tiles_; }
 
   // Shows each tile in turn, on this thread, with its rows and columns in the user's numbering. Its rows have
-  // no gaps, and it lasts only for the call. After a failure, some may have been shown.
+  // no gaps, and it lasts only for the call. After a failure, some may have been shown. With `most_rows`,
+  // it decodes and shows only so many of the first rows.
   using Visit = std::function<void(std::span<const Index> rows, std::span<const Index> cols, ConstTile tile)>;
-  Status decode(const Visit& visit) const;
+  Status decode(const Visit& visit, Index most_rows = kLongestSide) const;
 
  private:
   Slab(const Cut& cut, Index strip) : cut_(&cut), strip_(strip) {}

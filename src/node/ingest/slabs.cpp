@@ -143,11 +143,15 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     const Bytes matrix_size = upload.n() * to.upload.parts.row_size();
     greeter_.note_part(workers, members_.self().name, matrix_size);
 
-    if (slab_check_.check(cut, slab.index, slab.bytes, stated.value()).looks_rounded) note_rounding(to);
+    const bool is_at_home = home.name == members_.self().name;
+    matrix::SlabSurvey survey;
+    const auto see = [&](auto, auto, codec::ConstTile tile) { is_at_home ? survey.add(tile) : void(); };
+    if (slab_check_.check(cut, slab.index, slab.bytes, stated.value(), see).looks_rounded) note_rounding(to);
     slab.digest = matrix::StoredPart::slab(sum, slab.bytes.size(), slab.digest).block;
     const store::Redundancy redundancy = store_part(to, slab, "matrix", Home::of(home, home_site));
     probe("node.slab_stored");
-    if (home.name == members_.self().name && redundancy != store::Redundancy::full)
+    if (is_at_home) surveys_.note(store_, cut, {bucket, slab.index, slab.digest}, survey);
+    if (is_at_home && redundancy != store::Redundancy::full)
       warmer_.note_part({bucket, slab.index, slab.digest}, matrix_size / std::ssize(workers));
     meter_.note_part(slab.job_id, cut->raw_size(slab.index));
     if (parity_deferred) *parity_deferred = redundancy != store::Redundancy::full;

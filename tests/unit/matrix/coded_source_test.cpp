@@ -1,0 +1,230 @@
+// A coded matrix of two bands, read from a store, gives what the user's own rows give.
+
+#include "core/probe.hpp"
+#include "matrix/manifest/stored_parts.hpp"
+#include "matrix/part_products.hpp"
+#include "matrix/part_scales.hpp"
+#include "matrix/sample.hpp"
+#include "matrix/sources/coded.hpp"
+#include "matrix/survey.hpp"
+#include "numeric/verdict/local_system.hpp"
+#include "tests/simulation/coded_matrix.hpp"
+#include "tests/unit/store/cluster.hpp"
+
+namespace farsolve::matrix {
+namespace {
+
+using numeric::Matrix;
+
+constexpr Index kOrder = 2800, kStrip = 1;
+constexpr Bytes kRoom = 7 * kOrder * kNumberBytes;
+const std::string kBucket = "matrix.job";
+
+// The first strip is so tall that there are two bands. The tests read the next two.
+codec::Cut ragged_cut() {
+  const codec::Cut random = simulation::CodedMatrix::random_cut("job", kOrder, pb::FLOAT64, 1, 3);
+  const auto members = random.rows().members();
+  const std::vector<Index> sizes{768, 37, 1, 700, 700, 594};
+  return {
+      "job", pb::FLOAT64, {codec::Order::of({members.begin(), members.end()}, sizes).value(), random.cols()}};
+}
+
+class CodedSource : public testing::Test {
+ protected:
+  CodedSource() {
+    const auto size = [](Index k) { return int(k * k % 41) - 20; };
+    for (Index i = 0; i < kOrder; ++i) {
+      for (Index j = 0; j < kOrder; ++j)
+        a(j, i) = std::ldexp(1.0 / double(1 + (3 * i + j) % 1009), size(i) + size(j));
+    }
+    coded.emplace(a.buffer(), *cut);
+    require(cut->bands() == 2, "a strip has several slabs");
+  }
+
+  store::Block slab(Index index, int form = 0) const {
+    const Buffer bytes = coded->slab(index, form);
+    return {{kBucket, index, StoredPart::slab(coded->sum(index), bytes.size(), sha256(bytes.view())).block},
+            bytes};
+  }
+
+  Part strip(Index number, int form = 0) const {
+    std::vector<Part> slabs;
+    for (Index i = 2 * number; i < 2 * number + 2; ++i) slabs.push_back({i, slab(i, form).id.digest});
+    return part_of(number, slabs);
+  }
+
+  // With strips 1 and 2 stored.
+  void run(const std::function<void(store::Store&, const Rows&)>& body) {
+    cluster.run([&] {
+      for (Index i = 2; i < 6; ++i) cluster.put("w0000", slab(i)).value();
+      const auto read = [&](store::Store& store) {
+        return capture(
+            [&] { body(store, Rows(coded_source(store, shape, cut, kRoom), {strip(kStrip)}, 1)); });
+      };
+      cluster.on("w0000", read).value();
+    });
+  }
+
+  std::string_view row(Index i) const {
+    return a.buffer().view().substr(i * shape.row_size(), shape.row_size());
+  }
+  numeric::RowBlock<double> block(Index i) const { return {a.column(i), 1, kOrder}; }
+
+  // The other rows are made up, since only a whole matrix has a scaling.
+  numeric::Scaling scaling_with(numeric::Equilibration found, const std::vector<Index>& rows) const {
+    std::vector<double> faint(kOrder);
+    faint[0] = 1;
+    for (Index i = 0; i < kOrder; ++i) {
+      if (std::ranges::count(rows, i) == 0) found.add<double>(i, {faint.data(), 1, kOrder});
+    }
+    return found.scaling();
+  }
+
+  void expect_scales_of_rows(const numeric::Equilibrations& found) const {
+    const std::vector<Index> rows = shape.rows_of(kStrip);
+    numeric::Equilibrations plain(kOrder);
+    for (const Index i : rows) plain.add(i, block(i));
+    for (const auto kind : {&numeric::Equilibrations::by_largest, &numeric::Equilibrations::by_sum}) {
+      const numeric::Scaling scaling = scaling_with(found.*kind, rows),
+                             expected = scaling_with(plain.*kind, rows);
+      EXPECT_EQ(scaling.row_exponents, expected.row_exponents);
+      EXPECT_EQ(scaling.col_exponents, expected.col_exponents);
+      EXPECT_NEAR(scaling.norm_inf, expected.norm_inf, 1e-12);
+      const std::vector<double> norms = (found.*kind).column_norms(), wanted = (plain.*kind).column_norms();
+      for (Index j = 0; j < kOrder; ++j) ASSERT_NEAR(norms[j], wanted[j], 1e-12 * wanted[j]);
+    }
+  }
+
+  const Matrix<double> a{kOrder, kOrder};  // a column for each row
+  const std::shared_ptr<const codec::Cut> cut = std::make_shared<const codec::Cut>(ragged_cut());
+  const Shape shape{kBucket, *cut};
+  std::optional<simulation::CodedMatrix> coded;
+  store::Cluster cluster{1, {2, 2, 2, 2}};
+};
+
+TEST_F(CodedSource, GivesWholeRowsInTheUsersOrderWithinItsRoom) {
+  run([&](store::Store&, const Rows& rows) {
+    std::vector<Index> wanted = shape.rows_of(kStrip), seen;
+    wanted.erase(wanted.begin() + 3), std::ranges::sort(wanted);
+    rows.scan_rows(rows.parts()[0], wanted, [&](Index i, const Buffer& entries) {
+      if (entries.view() == row(wanted[i])) seen.push_back(wanted[i]);
+    });
+    std::ranges::sort(seen);
+    EXPECT_EQ(seen, wanted);
+    EXPECT_FALSE(
+        capture([&] { rows.scan_rows(rows.parts()[0], shape.rows_of(0), [](Index, const Buffer&) {}); }));
+  });
+}
+
+TEST_F(CodedSource, ReadsASlabThatHasComeBackInAnotherCoding) {
+  run([&](store::Store&, const Rows& rows) {
+    Part located = strip(2, 1);
+    ASSERT_NE(located.digest, strip(2).digest);
+    EXPECT_EQ(mark_of(located.digest), mark_of(strip(2).digest));
+    EXPECT_EQ(rows.source().read(located).view(), row(shape.rows_of(2)[0]));
+    const store::Probe other_form("matrix.read_other_form");
+    const auto is_elsewhere = [&](const std::string& name) {
+      return !cluster.store(name)->whole_copy_of(kBucket, 4);
+    };
+    const store::Names names = cluster.names();
+    const Buffer far = cluster.on(*std::ranges::find_if(names, is_elsewhere), [&](store::Store& other) {
+      return coded_source(other, shape, cut, kRoom)->read(located);
+    });
+    EXPECT_EQ(far.view(), row(shape.rows_of(2)[0]));
+    EXPECT_GT(other_form.count(), 0);
+  });
+}
+
+TEST_F(CodedSource, MultipliesAsAccuratelyAsWholeRowsDo) {
+  run([&](store::Store&, const Rows& rows) {
+    const numeric::Scaling scaling = numeric::scaling_of<double>({a.data, kOrder, kOrder});
+    const numeric::Scaling stored = in_stored_order(shape, scaling);
+    for (const Index count : {1, 7}) {
+      const Matrix<double> x(kOrder, count);
+      for (Index k = 0; k < kOrder * count; ++k)
+        x.data[k] = std::ldexp(std::sin(double(k)), scaling.col_exponents[k % kOrder]);
+      const Matrix<double> gathered = numeric::gather_rows<double>(x, shape.cols.members());
+      const Buffer product =
+          count == 1 ? multiply<double>(rows, rows.parts()[0], stored, gathered)
+                     : multiply_together<double>(rows, rows.parts(), stored,
+                                                 std::array{numeric::View<const double>(gathered)}, false)[0];
+      const Matrix<double> sums(product, shape.rows_in(kStrip), 2 * count);
+      for (Index place = 0; place < sums.rows * count; ++place) {
+        const Index i = shape.rows_of(kStrip)[place % sums.rows], k = place / sums.rows;
+        numeric::Wide sum = 0, size = 0;
+        for (Index j = 0; j < kOrder; ++j) {
+          const numeric::Wide term = std::ldexp(numeric::Wide(a(j, i)) * x(j, k), scaling.row_exponents[i]);
+          sum += term, size += std::abs(term);
+        }
+        ASSERT_NEAR(sums(place % sums.rows, k), double(sum), 0x1p-52 * double(size));
+        ASSERT_LE(sums(place % sums.rows, count + k), double(size) * (1 + 1e-15));
+        ASSERT_GE(sums(place % sums.rows, count + k), double(size) * (1 - 1e-4));
+      }
+    }
+  });
+}
+
+TEST_F(CodedSource, HasTheScalesOfItsRows) {
+  run([&](store::Store&, const Rows& rows) { expect_scales_of_rows(Surveys().equilibrate(rows, {})); });
+}
+
+TEST_F(CodedSource, IsSurveyedAsItsSlabsArriveInAnyOrder) {
+  run([&](store::Store& store, const Rows& rows) {
+    Surveys surveys;
+    for (const Index index : {3, 3, 2}) {
+      const store::Block stored = slab(index);
+      SlabSurvey survey;
+      const auto see = [&](auto, auto, codec::ConstTile tile) { survey.add(tile); };
+      codec::Slab::parse(*cut, index, stored.bytes.view())->decode(see).value();
+      surveys.note(store, cut, stored.id, survey);
+    }
+    sleep_for(Seconds(1));
+    const store::Probe spared("survey.spared_reading");
+    expect_scales_of_rows(surveys.equilibrate(rows, {{kStrip, mark_of(strip(kStrip).digest)}}));
+    EXPECT_EQ(spared.count(), 1);
+    // As if the matrix had other numbers there.
+    expect_scales_of_rows(surveys.equilibrate(rows, {{kStrip, 0}}));
+    EXPECT_EQ(spared.count(), 1);
+  });
+}
+
+TEST_F(CodedSource, GivesASampleOfFewRowsFromFewSlabs) {
+  run([&](store::Store&, const Rows& rows) {
+    const Matrix<double> sample = read_sample<double>(rows, {.most_rows = 5, .most_bytes = 1});
+    const Index first = cut->cols().start(cut->first_cluster(1));
+    ASSERT_EQ(std::pair(sample.rows, sample.cols), std::pair(kOrder - first, Index(5)));
+    for (Index k = 0; k < sample.rows * sample.cols; ++k)
+      ASSERT_EQ(sample.data[k],
+                a(shape.cols.member(first + k % sample.rows), shape.rows_of(kStrip)[k / sample.rows]));
+  });
+}
+
+TEST(Division, KeepsItsGroupsWhenItGrows) {
+  const Division division =
+      Division(codec::Order::of({3, 0, 4, 1, 2}, std::vector<Index>{2, 3}).value()).grown_to(9);
+  EXPECT_EQ(division.members(), (std::vector<Index>{3, 0, 4, 1, 2, 5, 6, 7, 8}));
+  const std::vector<Index> groups{0, 0, 1, 1, 1, 2, 2, 2, 3}, starts{0, 2, 5, 8, 9};
+  ASSERT_EQ(division.groups(), 4);
+  for (Index position = 0; position < 9; ++position) {
+    EXPECT_EQ(division.position_of(division.member(position)), position);
+    EXPECT_EQ(division.group_at(position), groups[position]);
+  }
+  for (Index group = 0; group <= 4; ++group) EXPECT_EQ(division.start(group), starts[group]);
+}
+
+TEST(PartBlocks, AStripIsHeldByThoseWithMostOfItsSlabs) {
+  const Digest unseen(32, 'u'), named(69, 'n');
+  const Part whole =
+      part_of(3, std::vector<Part>{{6, named, {"home", "late", "twin"}}, {7, named, {"home", "twin"}}});
+  EXPECT_EQ(whole.holders, (std::vector<std::string>{"home", "twin"}));
+  const std::vector<Part> blocks =
+      blocks_of(part_of(3, std::vector<Part>{{6, unseen}, {7, named, {"other"}}}));
+  ASSERT_EQ(blocks.size(), 2u);
+  EXPECT_EQ(std::tuple(blocks[0].index, blocks[0].digest, blocks[1].index, blocks[1].digest),
+            std::tuple(6, unseen, 7, named));
+  EXPECT_EQ(blocks[0].holders, std::vector<std::string>{"other"});
+  EXPECT_FALSE(capture([&] { blocks_of({3, whole.digest.substr(0, 100)}); }));
+}
+
+}  // namespace
+}  // namespace farsolve::matrix
