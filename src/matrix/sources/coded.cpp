@@ -102,14 +102,13 @@ class CodedSource final : public Source {
     const Index first_row = shape_.start(cut_->strip_of(index));
     const codec::Slab slab = codec::Slab::parse(*cut_, index, bytes.view()).value();
     const auto show = [&](auto, std::span<const Index> cols, codec::ConstTile tile) {
-      const Index rows = std::min(most_rows, tile.shape.rows);
       visit({first_row,
-             rows,
+             tile.shape.rows,
              shape_.cols.position_of(cols[0]),
              tile.shape.cols,
-             {tile.data, std::size_t(rows * tile.stride)}});
+             {tile.data, std::size_t(tile.shape.numbers())}});
     };
-    slab.decode(show).value();
+    slab.decode(show, most_rows).value();
   }
 
   // The places ascend.

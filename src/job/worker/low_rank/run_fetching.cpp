@@ -142,6 +142,8 @@ void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
                end = positions.lower_bound(shape.start(placed.block().index() + 1));
     for (auto row = first; row != end; ++row) part.positions.push_back(row->second);
     positions.erase(first, end);
+    // The reader answers in the order of their numbers in A.
+    std::ranges::sort(part.positions, {}, [&](Index position) { return tiling.rows[position]; });
     if (!part.positions.empty())
       by_reader[(placed.readers(0) + peers.size() - peers.self()) % peers.size()].push_back(std::move(part));
   }
