@@ -6,6 +6,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/low_rank/fine_placement.hpp"
+#include "job/protocol/decoding_time.hpp"
 #include "numeric/low_rank/fine/strip.hpp"
 #include "scheduler/ladder.hpp"
 
@@ -291,7 +292,9 @@ void Compression::hedge_late_strips(const Tiling& tiling) {
     if (made_.size() == holders_.size()) return;
     sleep_for(kBetweenLooks);
   }
-  sleep_for((kLateFactor - 1) * (now() - began) + kLateMargin);
+  // Each round of a twin would have the readers of a coded matrix decode their parts again.
+  const Seconds decodings = 2 * time_to_decode(matrix_.shape(), matrix_.shape().rows.largest());
+  sleep_for((kLateFactor - 1) * (now() - began) + kLateMargin + decodings);
   for (Index strip = 0; strip < tiling.blocks(); ++strip) {
     if (made_.contains(strip) || able_[strip].size() < 2) continue;
     probe("low_rank.hedged_late_strip");

@@ -8,8 +8,8 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-// Of a worker's memory, for the strips that are compressed at once, and for rows that are sketched ahead.
-constexpr Bytes kMemoryPerGathering = 8, kMemoryPerSketchesAhead = 32;
+// Of a worker's memory, for the strips that are compressed at once.
+constexpr Bytes kMemoryPerGathering = 8;
 // Enough to hide the waits. More would only touch more pages.
 constexpr Index kStripsAtOnce = 3;
 // Compressing a strip takes longer than a pause lasts.
@@ -20,6 +20,13 @@ constexpr Index kFewestTilesToJudge = 24;
 // A strip that is compressed from a model takes about as much memory, while it is made and afterwards.
 constexpr Index kWholeTilesPerStrip = 12;
 
+// Strips that go through their rounds together share the decodings of a coded matrix's parts. If all their
+// rows were wanted whole, at half their size, they would take a quarter of the memory.
+Index strips_at_once(const matrix::Shape& shape, const pb::Attempt& attempt, Bytes memory) {
+  const Bytes whole = std::max<Index>(1, attempt.panel_width()) * shape.row_size() / 2;
+  return std::max(kStripsAtOnce, shape.is_coded() ? memory / 4 / whole : 0);
+}
+
 }  // namespace
 
 Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::Rows& rows,
@@ -29,11 +36,10 @@ Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, cons
       epoch_(epoch),
       rows_(rows),
       factors_(factors),
-      reader_(rows, services.directory.self().threads,
-              services.directory.self().memory / kMemoryPerSketchesAhead),
+      reader_(rows, services.directory.self().threads, services.directory.self().memory),
       model_(rows.source(), services.directory.self().threads),
       memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)),
-      strips_(kStripsAtOnce) {}
+      strips_(strips_at_once(rows.shape(), factors.attempt, services.directory.self().memory)) {}
 
 void Compressor::adopt(const Buffer& encoded_analysis) {
   if (factors_.analysis) return;

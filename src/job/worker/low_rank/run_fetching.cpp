@@ -1,6 +1,7 @@
 #include "job/worker/low_rank/run_fetching.hpp"
 
 #include "core/probe.hpp"
+#include "job/protocol/decoding_time.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 
 namespace farsolve::job::low_rank {
@@ -26,11 +27,15 @@ bool may_pass(const Error& failure) {
 class Fetching {
  public:
   Fetching(Peers& peers, const WantedRuns& wanted, const std::function<void(Index, Buffer)>& take,
-           Bytes share)
+           const matrix::Shape& shape)
       : peers_(peers),
         wanted_(wanted),
         take_(take),
-        patience_(std::clamp(Seconds(double(share) / kBytesPerSecondOfPatience), kQuiet, kMostPatience)) {}
+        patience_(
+            std::clamp(Seconds(double(shape.n * shape.row_size() / peers.size()) / kBytesPerSecondOfPatience),
+                       kQuiet, kMostPatience)),
+        slack_(2 *
+               std::max(patience_, time_to_decode(shape, shape.n / peers.size() + shape.rows.largest()))) {}
 
   struct Part {
     const wire::PlacedParts::Part* placed;
@@ -45,7 +50,7 @@ class Fetching {
     bool failed = false;
     const Instant began = now();
     const auto is_late = [&] {
-      const bool is_slow = answers_ > 0 && now() - began > kLateFactor * waited_ / answers_ + 2 * patience_;
+      const bool is_slow = answers_ > 0 && now() - began > kLateFactor * waited_ / answers_ + slack_;
       return has_copies && (is_slow || peers_.silence(reader) >= patience_);
     };
     Signal changed;
@@ -119,6 +124,7 @@ class Fetching {
   const WantedRuns& wanted_;
   const std::function<void(Index, Buffer)>& take_;
   const Seconds patience_;
+  const Seconds slack_;  // a reader of a coded matrix may have to decode all its other parts first
   Index answers_ = 0;
   Seconds waited_{};
 };
@@ -162,8 +168,9 @@ void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
   std::vector<std::span<const Fetching::Part>> calls;
   for (const auto& [turn, some] : by_turn) calls.push_back(some);
   if (wanted.backwards) std::ranges::reverse(calls);
-  Fetching fetching(peers, wanted, take, shape.n * shape.row_size() / peers.size());
-  for_each_index(std::ssize(calls), kCallsInFlight, [&](Index i) {
+  Fetching fetching(peers, wanted, take, shape);
+  // A coded part is decoded once for all who have asked by then.
+  for_each_index(std::ssize(calls), shape.is_coded() ? std::ssize(calls) + 1 : kCallsInFlight, [&](Index i) {
     fetching.from_usual_reader(calls[i]);
   }).value();
 }

@@ -1,10 +1,22 @@
 #include "job/worker/low_rank/run_reader.hpp"
 
+#include <ranges>
+
 #include "core/probe.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
+
+// Of a worker's memory, for rows that are sketched ahead.
+constexpr Bytes kMemoryPerKept = 32;
+
+WantedRow row_in(const wire::ReadRuns::Row& asked, const Tiling& tiling) {
+  validate(is_below(asked.position(), tiling.n()) && asked.own_tiles_size() <= tiling.blocks() &&
+               all_below(asked.own_tiles(), tiling.blocks()),
+           "a run is in the matrix");
+  return {asked.position(), {asked.own_tiles().begin(), asked.own_tiles().end()}};
+}
 
 Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
   validate(is_sketch_width(request.samples()) && request.whole_size() <= tiling.blocks() &&
@@ -19,12 +31,40 @@ Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
 
 }  // namespace
 
-RunReader::RunReader(const matrix::Rows& rows, Index threads, Bytes most_kept)
-    : rows_(rows), most_kept_(most_kept), reading_(threads + 1), reading_only_copies_(threads + 1) {
+RunReader::RunReader(const matrix::Rows& rows, Index threads, Bytes memory)
+    : rows_(rows),
+      threads_(threads),
+      memory_(memory),
+      reading_(threads + 1),
+      reading_only_copies_(threads + 1) {
   for (const matrix::Part& part : rows.parts()) unread_.insert(part.index);
 }
 
+void RunReader::drop_kept() {
+  kept_.clear(), kept_bytes_ = 0;
+  if (coded_) coded_->drop_kept();
+}
+
+Buffer RunReader::read_coded(const Analysis& analysis, const wire::ReadRuns& request) {
+  if (!coded_) coded_.emplace(rows_, analysis, threads_, memory_);
+  const Order order = order_in(request, analysis.tiling);
+  std::vector<std::vector<WantedRow>> rows(request.parts_size());
+  for_each_index(request.parts_size(), request.parts_size(), [&](Index i) {
+    const matrix::Part part = decode(request.parts(int(i)).block());
+    for (const wire::ReadRuns::Row& asked : request.parts(int(i)).rows()) {
+      rows[i].push_back(row_in(asked, analysis.tiling));
+      validate(rows_.shape().part_of(analysis.tiling.rows[asked.position()]) == part.index,
+               "a row is in its part");
+    }
+    if (!rows[i].empty()) coded_->read(part, order, rows[i]);
+  }).value();
+  std::vector<Buffer> packed;
+  for (const WantedRow& row : std::views::join(rows)) packed.push_back(*row.runs);
+  return join_buffers(packed);
+}
+
 Buffer RunReader::read(const Analysis& analysis, const wire::ReadRuns& request) {
+  if (rows_.shape().is_coded()) return read_coded(analysis, request);
   if (const auto turn = preparing_.acquire(); !packer_) {
     offload(Lane::compute, [&] {
       position_of_ = inverse_of(analysis.tiling.rows);
@@ -45,11 +85,8 @@ auto RunReader::read_part(const Tiling& tiling, const RowPacker::Prepared& order
                           const wire::ReadRuns::Part& part) -> std::vector<Row> {
   std::map<Index, Row> rows;  // by their numbers in A
   for (const wire::ReadRuns::Row& asked : part.rows()) {
-    validate(is_below(asked.position(), tiling.n()) && asked.own_tiles_size() <= tiling.blocks() &&
-                 all_below(asked.own_tiles(), tiling.blocks()),
-             "a run is in the matrix");
-    Row& row = rows[tiling.rows[asked.position()]] = {asked.position(),
-                                                      {asked.own_tiles().begin(), asked.own_tiles().end()}};
+    WantedRow checked = row_in(asked, tiling);
+    Row& row = rows[tiling.rows[checked.position]] = {checked.position, std::move(checked.own_tiles)};
     if (const auto kept = kept_.extract(row.position)) {
       kept_bytes_ -= kept.mapped().runs.size();
       if (kept.mapped().order == order.order && row.own_tiles.empty()) row.runs = kept.mapped().runs;
@@ -57,7 +94,7 @@ auto RunReader::read_part(const Tiling& tiling, const RowPacker::Prepared& order
     }
   }
   const Index number = part.block().index();
-  if (unread_.erase(number) > 0 && order.order.is_first() && kept_bytes_ < most_kept_) {
+  if (unread_.erase(number) > 0 && order.order.is_first() && kept_bytes_ < memory_ / kMemoryPerKept) {
     for (const Index row : rows_.shape().rows_of(number))
       rows.try_emplace(row, Row{.position = position_of_[row], .is_wanted = false});
   }

@@ -4,7 +4,7 @@
 
 #include "farsolve/compression.pb.h"
 #include "job/protocol/low_rank_wire.hpp"
-#include "numeric/low_rank/fine/row_packer.hpp"
+#include "job/worker/low_rank/coded_run_reader.hpp"
 
 namespace farsolve::job::low_rank {
 
@@ -14,11 +14,11 @@ namespace farsolve::job::low_rank {
 class RunReader {
  public:
   // `rows` must outlive it.
-  RunReader(const matrix::Rows& rows, Index threads, Bytes most_kept);
+  RunReader(const matrix::Rows& rows, Index threads, Bytes memory);
 
   // The analysis must be the same in every call, and outlive the reader. Throws Failure.
   Buffer read(const Analysis& analysis, const wire::ReadRuns& request);
-  void drop_kept() { kept_.clear(), kept_bytes_ = 0; }
+  void drop_kept();
 
  private:
   struct Row {
@@ -32,11 +32,13 @@ class RunReader {
     Buffer runs;
   };
 
+  Buffer read_coded(const Analysis& analysis, const wire::ReadRuns& request);
   std::vector<Row> read_part(const Tiling& tiling, const RowPacker::Prepared& order,
                              const wire::ReadRuns::Part& part);
 
   const matrix::Rows& rows_;
-  const Bytes most_kept_;
+  const Index threads_;
+  const Bytes memory_;
   std::set<Index> unread_;  // of this worker's own parts
   std::optional<RowPacker> packer_;
   std::vector<Index> position_of_;
@@ -45,6 +47,7 @@ class RunReader {
   Semaphore preparing_{1}, reading_;
   // A slow reader has a long queue, of requests that others will answer first. These must not wait behind it.
   Semaphore reading_only_copies_;
+  std::optional<CodedRunReader> coded_;
 };
 
 }  // namespace farsolve::job::low_rank

@@ -4,7 +4,6 @@
 
 #include "core/vectorize.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
-#include "numeric/low_rank/fine/digits.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
@@ -36,6 +35,44 @@ std::optional<double> magnification_of(const Untying& untying, Index position) {
 }
 
 }  // namespace
+
+RunWriter::RunWriter(const Analysis& analysis, const Order& order, Index position,
+                     std::span<const Index> own_tiles, Index reals_per_entry)
+    : order_(order),
+      strip_(analysis.tiling.block_of(position)),
+      height_(analysis.tiling.width(strip_)),
+      magnification_(magnification_of(analysis.untying, position)),
+      tiles_(tiles_for(order, strip_, own_tiles)) {
+  const Tiling& tiling = analysis.tiling;
+  Bytes most =
+      order.samples > 0 ? tiling.blocks() * digits::largest_size(order.samples * reals_per_entry) : 0;
+  for (const Index tile : tiles_) most += digits::largest_size(tiling.width(tile) * reals_per_entry);
+  packed_ = Buffer::allocate(most);
+  end_ = packed_.data();
+}
+
+std::vector<Index> RunWriter::tiles_for(const Order& order, Index strip, std::span<const Index> own_tiles) {
+  std::vector<Index> tiles(order.is_first(), strip);
+  tiles.insert(tiles.end(), order.whole.begin(), order.whole.end());
+  tiles.insert(tiles.end(), own_tiles.begin(), own_tiles.end());
+  return tiles;
+}
+
+// What is left of tied rows is far smaller than they are, so their own norms say nothing.
+digits::Allowance RunWriter::allowance_for(double tolerance, Index samples) const {
+  const double of_row = order_.least_norm * std::sqrt(double(samples) / double(height_));
+  return {kRoundingShare * tolerance * of_row / magnification_.value_or(1),
+          magnification_ ? 0 : kRoundingShare * tolerance};
+}
+
+void RunWriter::write_sketch(std::span<const double> samples) {
+  end_ = digits::write(samples, allowance_for(order_.tolerance, order_.samples), end_);
+}
+
+void RunWriter::write_entries(Index tile, std::span<const double> numbers) {
+  const double tolerance = tile == strip_ ? std::min(order_.tolerance, kMostDiagonalError) : order_.tolerance;
+  end_ = digits::write(numbers, allowance_for(tolerance, 1), end_);
+}
 
 RowPacker::Prepared::Prepared(Order given) : order(std::move(given)) {
   if (order.samples > 0) sketcher.emplace(order.samples);
@@ -72,8 +109,8 @@ RowPacker::RowPacker(const Analysis& analysis, Index reals_per_entry)
 }
 
 template <Entry E>
-std::byte* RowPacker::pack_sketches(const Prepared& prepared, const E* row, double row_factor,
-                                    const auto& write, std::byte* to) const {
+void RowPacker::pack_sketches(const Prepared& prepared, const E* row, double row_factor,
+                              RunWriter& writer) const {
   constexpr Index kTogether = Sketcher::kLanes / kRealsIn<E>;
   const Sketcher& sketcher = *prepared.sketcher;
   const Matrix<double> sums = sketcher.begin();
@@ -97,17 +134,15 @@ std::byte* RowPacker::pack_sketches(const Prepared& prepared, const E* row, doub
     sketcher.finish(sums, as_reals<E>(samples));
     for (const Index lane : lanes) {
       for (Index k = 0; k < run.rows; ++k) run(k, 0) = samples(lane, k);
-      to = write(as_reals(std::span(run.data, run.rows)), to);
+      writer.write_sketch(as_reals(std::span(run.data, run.rows)));
     }
   }
-  return to;
 }
 
 template <Entry E>
 Buffer RowPacker::pack(const Prepared& prepared, Index position, std::span<const Index> own_tiles,
                        std::span<const E> of_a) const {
   const Tiling& tiling = analysis_.tiling;
-  const Order& order = prepared.order;
   require(std::ssize(of_a) == tiling.n(), "a row is whole");
   const int exponent = analysis_.balancing.row_exponents[tiling.rows[position]];
   const bool is_extreme = has_extreme_columns_ || std::abs(exponent) > kMostRowExponent;
@@ -127,40 +162,16 @@ Buffer RowPacker::pack(const Prepared& prepared, Index position, std::span<const
   const E* const row = scaled.empty() ? of_a.data() : scaled.data();
   const double row_factor = is_extreme ? 1 : power_of_two(exponent);
 
-  // What is left of tied rows is far smaller than they are, so their own norms say nothing.
-  const Index strip = tiling.block_of(position);
-  const auto magnification = magnification_of(analysis_.untying, position);
-  const auto allowance_for = [&](double tolerance, Index samples) {
-    const double of_row = order.least_norm * std::sqrt(double(samples) / double(tiling.width(strip)));
-    return digits::Allowance{kRoundingShare * tolerance * of_row / magnification.value_or(1),
-                             magnification ? 0 : kRoundingShare * tolerance};
-  };
-
-  const std::array<std::span<const Index>, 3> lists{std::span(&strip, order.is_first()), order.whole,
-                                                    own_tiles};
-  Bytes most = order.samples > 0 ? tiling.blocks() * digits::largest_size(order.samples * kRealsIn<E>) : 0;
-  for (const auto& list : lists) {
-    for (const Index tile : list) most += digits::largest_size(tiling.width(tile) * kRealsIn<E>);
-  }
-  const Buffer packed = Buffer::allocate(most);
-  std::byte* to = packed.data();
-  if (prepared.sketcher) {
-    const auto write = [allowance = allowance_for(order.tolerance, order.samples)](
-                           auto numbers, std::byte* at) { return digits::write(numbers, allowance, at); };
-    to = pack_sketches<E>(prepared, row, row_factor, write, to);
-  }
+  RunWriter writer(analysis_, prepared.order, position, own_tiles, kRealsIn<E>);
+  if (prepared.sketcher) pack_sketches<E>(prepared, row, row_factor, writer);
   const Matrix<E> entries(kWidestTile, 1);
-  for (const auto& list : lists) {
-    for (const Index tile : list) {
-      const Index first = tiling.starts[tile], width = tiling.width(tile);
-      gather<E>(row, row_factor, &by_position_.columns[first], &by_position_.factors[first], width,
-                entries.data);
-      const double tolerance =
-          tile == strip ? std::min(order.tolerance, kMostDiagonalError) : order.tolerance;
-      to = digits::write(as_reals(std::span(entries.data, width)), allowance_for(tolerance, 1), to);
-    }
+  for (const Index tile : writer.tiles()) {
+    const Index first = tiling.starts[tile], width = tiling.width(tile);
+    gather<E>(row, row_factor, &by_position_.columns[first], &by_position_.factors[first], width,
+              entries.data);
+    writer.write_entries(tile, as_reals(std::span(entries.data, width)));
   }
-  return Buffer::copy_of(packed.view().substr(0, to - packed.data()));
+  return writer.result();
 }
 
 #define INSTANTIATE(E)                                                                                   \

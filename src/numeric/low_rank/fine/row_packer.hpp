@@ -1,5 +1,6 @@
 #pragma once
 
+#include "numeric/low_rank/fine/digits.hpp"
 #include "numeric/low_rank/fine/sketch.hpp"
 #include "numeric/low_rank/ordering/analysis.hpp"
 
@@ -21,6 +22,32 @@ struct Order {
   bool is_first() const { return samples > 0 && sketched.empty(); }
   bool sketches(Index tile) const { return is_first() || std::ranges::binary_search(sketched, tile); }
   bool operator==(const Order&) const = default;
+};
+
+// Writes the runs of one row, each with the digits that the order calls for. The sketches come first.
+class RunWriter {
+ public:
+  // The arguments must outlive it.
+  RunWriter(const Analysis& analysis, const Order& order, Index position, std::span<const Index> own_tiles,
+            Index reals_per_entry);
+
+  // Those of which it has the entries, in their turn.
+  static std::vector<Index> tiles_for(const Order& order, Index strip, std::span<const Index> own_tiles);
+  const std::vector<Index>& tiles() const { return tiles_; }
+
+  void write_sketch(std::span<const double> samples);
+  void write_entries(Index tile, std::span<const double> numbers);
+  Buffer result() const { return Buffer::copy_of(packed_.view().substr(0, end_ - packed_.data())); }
+
+ private:
+  digits::Allowance allowance_for(double tolerance, Index samples) const;
+
+  const Order& order_;
+  const Index strip_, height_;
+  const std::optional<double> magnification_;
+  const std::vector<Index> tiles_;
+  Buffer packed_;
+  std::byte* end_;
 };
 
 // Makes runs from rows of A, where those are stored. A row's bytes depend on nothing but the row and the
@@ -51,8 +78,7 @@ class RowPacker {
   };
 
   template <Entry E>
-  std::byte* pack_sketches(const Prepared& prepared, const E* row, double row_factor, const auto& write,
-                           std::byte* to) const;
+  void pack_sketches(const Prepared& prepared, const E* row, double row_factor, RunWriter& writer) const;
 
   const Analysis& analysis_;
   const Untying column_mixing_;  // turns a row a into a·Qᴴ

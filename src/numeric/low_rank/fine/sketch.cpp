@@ -58,6 +58,31 @@ FARSOLVE_VECTORIZED void add_columns(View<const double> columns, const Slots* sl
   for (Index k = 0; k < 2 * kProbes; ++k) last[k] = probes[k];
 }
 
+FARSOLVE_VECTORIZED void add_places(View<const double> columns, std::span<const Sketcher::Place> places,
+                                    const Slots* slots, const std::array<double, kProbes>* weights,
+                                    Index sparse, double* y) {
+  const double factor = std::sqrt(double(sparse / kBands)), factors[2] = {factor, -factor};
+  Lanes* const samples = reinterpret_cast<Lanes*>(y);
+  Lanes probes[2 * kProbes];
+#pragma GCC unroll 8
+  for (Index k = 0; k < 2 * kProbes; ++k) probes[k] = samples[2 * sparse + k];
+  for (const auto [column, p] : places) {
+    const Lanes* const x = reinterpret_cast<const Lanes*>(columns.column(column));
+    const Lanes low = x[0], high = x[1];
+#pragma GCC unroll 4
+    for (Index k = 0; k < kProbes; ++k)
+      probes[2 * k] += low * weights[p][k], probes[2 * k + 1] += high * weights[p][k];
+#pragma GCC unroll 4
+    for (Index band = 0; band < kBands; ++band) {
+      Lanes* const sample = samples + (slots[p][band] & ~1);
+      const double weight = factors[slots[p][band] & 1];
+      sample[0] += low * weight, sample[1] += high * weight;
+    }
+  }
+#pragma GCC unroll 8
+  for (Index k = 0; k < 2 * kProbes; ++k) samples[2 * sparse + k] = probes[k];
+}
+
 FARSOLVE_VECTORIZED void take_samples(View<double> sums, double factor, View<double> y) {
   const Lanes* const buckets = reinterpret_cast<const Lanes*>(sums.data);
   const Index sparse = y.cols - kProbes;
@@ -89,6 +114,11 @@ Sketcher::Sketcher(Index samples) : samples_(samples), slots_(kWidestTile) {
 void Sketcher::add(View<const double> columns, Index first, View<double> sums) const {
   require(columns.rows == kLanes && first + columns.cols <= kWidestTile, "a tile is no wider than Ω");
   add_columns(columns, slots_.data() + first, draws().probes.data() + first, sums);
+}
+
+void Sketcher::add_scattered(View<const double> columns, std::span<const Place> places, double* y) const {
+  require(columns.rows == kLanes, "columns fill the lanes");
+  add_places(columns, places, slots_.data(), draws().probes.data(), samples_ - kProbes, y);
 }
 
 void Sketcher::finish(View<double> sums, View<double> y) const {

@@ -36,6 +36,13 @@ class Sketcher {
   // Writes the first y.rows lanes' samples, and leaves the sums as they began.
   void finish(View<double> sums, View<double> y) const;
 
+  // A column of some lanes, and where it lies in its tile.
+  struct Place {
+    std::int32_t column, in_tile;
+  };
+  // Y += (those columns)·Ω. Y has kLanes rows with no gaps, so a tile's columns may come in any pieces.
+  void add_scattered(View<const double> columns, std::span<const Place> places, double* y) const;
+
   // A's rows must be stored in whole lanes: see padded().
   template <Entry E>
   Matrix<E> of(View<const E> a) const;

@@ -1,0 +1,152 @@
+#include "job/worker/low_rank/coded_run_reader.hpp"
+
+#include "core/probe.hpp"
+#include "job/protocol/decoding_time.hpp"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+// Of a worker's memory, for the sketches that are kept, and for the runs that are being made.
+constexpr Bytes kMemoryPerKept = 12, kMemoryPerPacking = 8;
+
+}  // namespace
+
+bool CodedRunReader::Request::is_done() const {
+  return failure || std::ranges::all_of(rows, [](const WantedRow& row) { return row.runs.has_value(); });
+}
+
+CodedRunReader::CodedRunReader(const matrix::Rows& rows, const Analysis& analysis, Index threads,
+                               Bytes memory)
+    : rows_(rows),
+      tiling_(analysis.tiling),
+      places_(analysis),
+      position_of_(inverse_of(tiling_.rows)),
+      most_kept_(memory / kMemoryPerKept),
+      most_packing_(memory / kMemoryPerPacking / threads),
+      decoding_(threads) {}
+
+auto CodedRunReader::queue_of(Index part) -> Queue& {
+  const auto [queue, is_new] = queues_.try_emplace(part);
+  for (const Index row : is_new ? rows_.shape().rows_of(part) : std::vector<Index>())
+    queue->second.unfinished.insert(tiling_.block_of(position_of_[row]));
+  return queue->second;
+}
+
+void CodedRunReader::read(const matrix::Part& part, Order order, std::vector<WantedRow>& rows) {
+  Queue& queue = queue_of(part.index);
+  const auto request = std::make_shared<Request>(Request{std::move(order), std::move(rows)});
+  take_kept(*request);
+  if (!request->is_done()) {
+    queue.waiting.push_back(request), queue.last_asked = now();
+    const std::shared_ptr<void> leave(nullptr, [&](void*) { queue.waiting.remove(request); });
+    if (!std::exchange(queue.is_served, true)) scope_.spawn([this, part] { serve(part); });
+    changed_.notify();
+    changed_.wait([&] { return request->is_done(); });
+  }
+  if (request->failure) throw Failure(*request->failure);
+  rows = request->rows;
+}
+
+void CodedRunReader::take_kept(Request& request) {
+  for (WantedRow& row : request.rows) {
+    const auto kept = kept_.extract(row.position);
+    if (!kept) continue;
+    kept_bytes_ -= kept.mapped().runs.size();
+    if (row.runs || kept.mapped().order != request.order || !row.own_tiles.empty()) continue;
+    row.runs = kept.mapped().runs;
+    probe("low_rank.sketched_row_ahead");
+  }
+}
+
+void CodedRunReader::await_company(Index part) {
+  const Queue& queue = queues_.at(part);
+  const auto has_everybody = [&] {
+    std::set<Index> absent = queue.unfinished;
+    for (const auto& request : queue.waiting) {
+      if (request->order.is_first() && !queue.has_sketched_ahead) return true;
+      absent.erase(tiling_.block_of(request->rows[0].position));
+    }
+    return absent.empty();
+  };
+  // Another request is worth as long a wait as a second decoding would take.
+  const Seconds patience = time_to_decode(rows_.shape(), rows_.shape().rows_in(part));
+  for (Instant since = queue.last_asked;; since = queue.last_asked) {
+    const Seconds left = std::max(Seconds(0), Seconds(since + patience - now()));
+    if (changed_.wait_for(left, has_everybody) || queue.last_asked == since) return;
+  }
+}
+
+// Those that nobody is waiting for. Every compressor's first order is the same.
+auto CodedRunReader::rows_to_sketch_ahead(Index part) -> std::shared_ptr<Request> {
+  Queue& queue = queues_.at(part);
+  const auto ahead = std::make_shared<Request>();
+  std::set<Index> asked;
+  for (const auto& request : queue.waiting) {
+    if (!request->order.is_first()) continue;
+    ahead->order = request->order;
+    for (const WantedRow& row : request->rows) asked.insert(row.position);
+  }
+  if (asked.empty() || kept_bytes_ >= most_kept_ || std::exchange(queue.has_sketched_ahead, true))
+    return ahead;
+  for (const Index row : rows_.shape().rows_of(part)) {
+    if (!asked.contains(position_of_[row])) ahead->rows.push_back({position_of_[row]});
+  }
+  return ahead;
+}
+
+// It has a fiber of its own, since any of the requests may be given up.
+void CodedRunReader::serve(const matrix::Part& part) {
+  Queue& queue = queues_.at(part.index);
+  for (; !queue.waiting.empty(); changed_.notify()) {
+    await_company(part.index);
+    const auto turn = decoding_.acquire();
+    if (queue.waiting.empty()) break;
+    if (queue.waiting.size() > 1) probe("low_rank.decoded_part_for_several_strips");
+    Requests requests = queue.waiting;
+    const std::shared_ptr<Request> ahead = requests.emplace_back(rows_to_sketch_ahead(part.index));
+    const Status status =
+        capture([&] { with_entry(rows_.shape().dtype, [&]<class E>(E) { decode<E>(part, requests); }); });
+    if (!status) queue.has_sketched_ahead &= ahead->rows.empty();
+    for (const auto& request : requests) {
+      if (!status) request->failure = status.error();
+      if (!status || request == ahead || request->order.samples > 0 || !request->is_done()) continue;
+      queue.unfinished.erase(tiling_.block_of(request->rows[0].position));
+    }
+    for (const WantedRow& row : ahead->rows) {
+      if (row.runs && kept_.try_emplace(row.position, Kept{ahead->order, *row.runs}).second)
+        kept_bytes_ += row.runs->size();
+    }
+    for (const auto& request : queue.waiting) take_kept(*request);
+    queue.waiting.remove_if([](const auto& request) { return request->is_done(); });
+  }
+  queue.is_served = false;
+}
+
+// As many of the rows as there is memory for.
+template <numeric::Entry E>
+void CodedRunReader::decode(const matrix::Part& part, const Requests& requests) {
+  const matrix::Shape& shape = rows_.shape();
+  std::vector<typename TilePacker<E>::Row> packed;
+  std::vector<WantedRow*> takers;
+  Bytes memory = 0;
+  for (const auto& request : requests) {
+    for (WantedRow& row : request->rows) {
+      if (row.runs || memory > most_packing_) continue;
+      packed.push_back(
+          {shape.place_of(tiling_.rows[row.position]), row.position, &request->order, row.own_tiles});
+      memory += TilePacker<E>::memory_for(places_, packed.back());
+      takers.push_back(&row);
+    }
+  }
+  std::optional<TilePacker<E>> packer;
+  offload(Lane::compute, [&] { packer.emplace(places_, std::move(packed)); });
+  rows_.scan_tiles(part, [&](const matrix::Tile& tile) {
+    packer->add(shape.cols.members(tile.first_col, tile.first_col + tile.cols),
+                {reinterpret_cast<const E*>(tile.numbers.data()), tile.cols, tile.rows, tile.cols});
+  });
+  std::vector<Buffer> runs;
+  offload(Lane::compute, [&] { runs = std::move(*packer).result(), packer.reset(); });
+  for (std::size_t i = 0; i < takers.size(); ++i) takers[i]->runs = std::move(runs[i]);
+}
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,219 @@
+#include "numeric/low_rank/fine/tile_packer.hpp"
+
+#include "core/vectorize.hpp"
+#include "numeric/low_rank/compression/compression.hpp"
+
+namespace farsolve::numeric::low_rank {
+namespace {
+
+// The product of two such powers of two is a normal number.
+bool is_moderate(int exponent) { return std::abs(exponent) <= 500; }
+
+// Column j of `lanes` gets entry j of each row, balanced.
+template <Entry E, std::size_t kRows>
+FARSOLVE_VECTORIZED void turn_into_lanes(const std::array<const E*, kRows>& given,
+                                         const std::array<double, kRows>& given_factors,
+                                         std::span<const double> column_factors, E* __restrict lanes) {
+  const std::array<const E*, kRows> rows = given;
+  const std::array<double, kRows> row_factors = given_factors;
+  for (std::size_t j = 0; j < column_factors.size(); ++j) {
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < kRows; ++i)
+      lanes[j * kRows + i] = rows[i][j] * (row_factors[i] * column_factors[j]);
+  }
+}
+
+}  // namespace
+
+ColumnPlaces::ColumnPlaces(const Analysis& of)
+    : analysis(of), of_a(of.tiling.n()), mixing(of.column_untying.conjugate()), mixing_of_tied(mixing) {
+  const Tiling& tiling = analysis.tiling;
+  for (Index tile = 0; tile < tiling.blocks(); ++tile) {
+    for (Index k = 0; k < tiling.width(tile); ++k)
+      of_a[tiling.columns[tiling.starts[tile] + k]] = {std::int32_t(tile), std::int32_t(k)};
+  }
+  for (Tie& tie : mixing_of_tied.ties) {
+    const Index first = std::exchange(tie.first, std::ssize(tied));
+    for (const Index column : std::span(tiling.columns).subspan(first, tie.count))
+      of_a[column].among_tied = std::int32_t(tied.size()), tied.push_back(of_a[column]);
+  }
+}
+
+template <Entry E>
+TilePacker<E>::Sketches::Sketches(const ColumnPlaces& places, const Order& order, std::vector<Index> rows)
+    : sketcher(order.samples), members(std::move(rows)) {
+  for (Index tile = 0; tile < places.analysis.tiling.blocks(); ++tile)
+    slots.push_back(order.sketches(tile) ? tiles++ : -1);
+  sums = Matrix<E>::zeros(kTogether * order.samples, groups() * tiles);
+  tied = Matrix<E>(kTogether, groups() * std::ssize(places.tied));
+}
+
+template <Entry E>
+Bytes TilePacker<E>::memory_for(const ColumnPlaces& places, const Row& row) {
+  const Tiling& tiling = places.analysis.tiling;
+  const Order& order = *row.order;
+  Index entries = order.samples * (order.is_first() ? tiling.blocks() : std::ssize(order.sketched));
+  if (order.samples > 0) entries += std::ssize(places.tied);
+  for (const Index tile : RunWriter::tiles_for(order, tiling.block_of(row.position), row.own_tiles))
+    entries += tiling.width(tile);
+  return entries * Bytes(sizeof(E));
+}
+
+template <Entry E>
+TilePacker<E>::TilePacker(const ColumnPlaces& places, std::vector<Row> rows)
+    : places_(places),
+      tiling_(places.analysis.tiling),
+      rows_(std::move(rows)),
+      starts_(tiling_.blocks(), std::ssize(rows_)) {
+  const Scaling& balancing = places.analysis.balancing;
+  is_extreme_ = !std::ranges::all_of(balancing.col_exponents, is_moderate) ||
+                !std::ranges::all_of(balancing.row_exponents, is_moderate);
+  std::vector<std::pair<const Order*, std::vector<Index>>> by_order;
+  Index end = 0;
+  for (Index i = 0; const Row& row : rows_) {
+    row_factors_.push_back(is_extreme_ ? 1
+                                       : power_of_two(balancing.row_exponents[tiling_.rows[row.position]]));
+    std::fill_n(starts_.column(i), starts_.rows, -1);
+    for (const Index tile : RunWriter::tiles_for(*row.order, tiling_.block_of(row.position), row.own_tiles)) {
+      if (starts_(tile, i) < 0) starts_(tile, i) = std::exchange(end, end + tiling_.width(tile));
+    }
+    if (row.order->samples > 0) {
+      const auto alike =
+          std::ranges::find_if(by_order, [&](const auto& some) { return *some.first == *row.order; });
+      (alike != by_order.end() ? *alike : by_order.emplace_back(row.order, 0)).second.push_back(i);
+    }
+    ++i;
+  }
+  entries_ = Matrix<E>(end, 1);
+  for (auto& [order, members] : by_order) sketches_.emplace_back(places, *order, std::move(members));
+}
+
+template <Entry E>
+auto TilePacker<E>::pieces_of(std::span<const Index> columns) const -> std::vector<Piece> {
+  std::vector<Piece> pieces;
+  std::vector<Index> piece_of(tiling_.blocks(), -1);
+  for (std::int32_t j = 0; const Index column : columns) {
+    const ColumnPlaces::Place& place = places_.of_a[column];
+    if (piece_of[place.tile] < 0) piece_of[place.tile] = std::ssize(pieces), pieces.push_back({place.tile});
+    Piece& piece = pieces[piece_of[place.tile]];
+    piece.all.push_back({j++, place.in_tile});
+    if (place.among_tied < 0) piece.untied.push_back(piece.all.back());
+  }
+  return pieces;
+}
+
+template <Entry E>
+void TilePacker<E>::add(std::span<const Index> columns, View<const E> entries) {
+  require(entries.rows == std::ssize(columns), "each column has its entries");
+  const Scaling& balancing = places_.analysis.balancing;
+  std::vector<double> factors;
+  for (const Index column : columns)
+    factors.push_back(is_extreme_ ? 1 : power_of_two(balancing.col_exponents[column]));
+  const Matrix<E> balanced(entries.rows, is_extreme_ ? entries.cols : 0);
+  for (Index i = 0; is_extreme_ && i < std::ssize(rows_); ++i) {
+    const Index place = rows_[i].place;
+    const int of_row = balancing.row_exponents[tiling_.rows[rows_[i].position]];
+    for (Index k = 0; k < entries.rows * kRealsIn<E>; ++k) {
+      as_reals<E>(balanced)(k, place) =
+          std::ldexp(as_reals(entries)(k, place), of_row + balancing.col_exponents[columns[k / kRealsIn<E>]]);
+    }
+  }
+  if (is_extreme_) entries = balanced;
+
+  const std::vector<Piece> pieces = pieces_of(columns);
+  for (Index i = 0; i < std::ssize(rows_); ++i) {
+    const E* const from = entries.column(rows_[i].place);
+    const double row_factor = row_factors_[i];
+    for (const Piece& piece : pieces) {
+      if (starts_(piece.tile, i) < 0) continue;
+      E* const run = entries_.data + starts_(piece.tile, i);
+      for (const auto [j, in_tile] : piece.all) run[in_tile] = from[j] * (row_factor * factors[j]);
+    }
+  }
+  for (const Sketches& sketches : sketches_) sketch(sketches, columns, pieces, entries, factors);
+  columns_seen_ += std::ssize(columns);
+}
+
+template <Entry E>
+void TilePacker<E>::sketch(const Sketches& sketches, std::span<const Index> columns,
+                           std::span<const Piece> pieces, View<const E> entries,
+                           std::span<const double> factors) const {
+  const Matrix<E> lanes(kTogether, entries.rows);
+  const Index tied = std::ssize(places_.tied);
+  for (Index group = 0; group < sketches.groups(); ++group) {
+    std::array<const E*, kTogether> rows;
+    std::array<double, kTogether> row_factors;
+    for (Index lane = 0; lane < kTogether; ++lane) {
+      const Index i = sketches.members[std::min(group * kTogether + lane, std::ssize(sketches.members) - 1)];
+      rows[lane] = entries.column(rows_[i].place), row_factors[lane] = row_factors_[i];
+    }
+    turn_into_lanes<E>(rows, row_factors, factors, lanes.data);
+    for (const Piece& piece : pieces) {
+      if (sketches.slots[piece.tile] < 0) continue;
+      // The next group's sums are far from the cache, and are touched in no order.
+      const E* const next = sketches.samples_of(std::min(group + 1, sketches.groups() - 1), piece.tile);
+      for (Index k = 0; k < sketches.sums.rows && 4 * std::ssize(piece.untied) >= sketches.sketcher.samples();
+           k += kTogether)
+        __builtin_prefetch(next + k, 1, 2);
+      sketches.sketcher.add_scattered(as_reals<E>(lanes), piece.untied,
+                                      reinterpret_cast<double*>(sketches.samples_of(group, piece.tile)));
+    }
+    for (Index j = 0; tied > 0 && j < lanes.cols; ++j) {
+      if (const Index k = places_.of_a[columns[j]].among_tied; k >= 0)
+        std::copy_n(lanes.column(j), kTogether, sketches.tied.column(group * tied + k));
+    }
+  }
+}
+
+template <Entry E>
+void TilePacker<E>::sketch_tied(const Sketches& sketches) const {
+  const Index tied = std::ssize(places_.tied);
+  for (Index group = 0; tied > 0 && group < sketches.groups(); ++group) {
+    const View<E> lanes = sketches.tied.col_range(group * tied, (group + 1) * tied);
+    places_.mixing_of_tied.template apply_to_stored<E>(0, lanes);
+    for (std::int32_t k = 0; const ColumnPlaces::Place& place : places_.tied) {
+      const Sketcher::Place one{k++, place.in_tile};
+      if (sketches.slots[place.tile] < 0) continue;
+      sketches.sketcher.add_scattered(as_reals(lanes), {&one, 1},
+                                      reinterpret_cast<double*>(sketches.samples_of(group, place.tile)));
+    }
+  }
+}
+
+template <Entry E>
+Buffer TilePacker<E>::write(Index i, const Sketches* sketches, Index member) const {
+  const Row& row = rows_[i];
+  RunWriter writer(places_.analysis, *row.order, row.position, row.own_tiles, kRealsIn<E>);
+  std::vector<E> samples(row.order->samples);
+  for (Index tile = 0; tile < tiling_.blocks(); ++tile) {
+    if (const Index width = tiling_.width(tile); starts_(tile, i) >= 0)
+      places_.mixing.template apply<E>(Op::plain, tiling_.starts[tile],
+                                       {entries_.data + starts_(tile, i), width, 1, width});
+    if (!sketches || sketches->slots[tile] < 0) continue;
+    const E* const lane = sketches->samples_of(member / kTogether, tile) + member % kTogether;
+    for (Index k = 0; k < std::ssize(samples); ++k) samples[k] = lane[k * kTogether];
+    writer.write_sketch(as_reals(std::span(samples)));
+  }
+  for (const Index tile : writer.tiles())
+    writer.write_entries(tile, as_reals(std::span(entries_.data + starts_(tile, i), tiling_.width(tile))));
+  return writer.result();
+}
+
+template <Entry E>
+std::vector<Buffer> TilePacker<E>::result() && {
+  require(columns_seen_ == tiling_.n(), "every column has come once");
+  std::vector<Buffer> packed(rows_.size());
+  for (const Sketches& sketches : sketches_) {
+    sketch_tied(sketches);
+    for (Index member = 0; const Index i : sketches.members) packed[i] = write(i, &sketches, member++);
+  }
+  for (Index i = 0; i < std::ssize(rows_); ++i) {
+    if (rows_[i].order->samples == 0) packed[i] = write(i, nullptr, 0);
+  }
+  return packed;
+}
+
+template class TilePacker<double>;
+template class TilePacker<Complex>;
+
+}  // namespace farsolve::numeric::low_rank

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+
+#include "numeric/low_rank/fine/row_packer.hpp"
+
+namespace farsolve::numeric::low_rank {
+
+// What all TilePackers of an analysis share.
+struct ColumnPlaces {
+  // The analysis must outlive it.
+  explicit ColumnPlaces(const Analysis& analysis);
+
+  struct Place {
+    std::int32_t tile, in_tile;
+    std::int32_t among_tied = -1;
+  };
+
+  const Analysis& analysis;
+  std::vector<Place> of_a;  // by column
+  Untying mixing;           // turns a row a into a·Qᴴ
+  std::vector<Place> tied;  // by position
+  Untying mixing_of_tied;   // the same, among those alone
+};
+
+// Makes a RowPacker's runs from rows that come a few columns at a time, as a coded strip's do. It holds only
+// the runs, and never the rows. A row's bytes depend on nothing but the row, its order, and how its columns
+// came. They may differ from a RowPacker's in the sketches' rounding.
+template <Entry E>
+class TilePacker {
+ public:
+  struct Row {
+    Index place;  // among the rows that come
+    Index position;
+    const Order* order;
+    std::span<const Index> own_tiles;
+  };
+
+  // What it holds for this row.
+  static Bytes memory_for(const ColumnPlaces& places, const Row& row);
+
+  // The places, and what the rows refer to, must outlive it.
+  TilePacker(const ColumnPlaces& places, std::vector<Row> rows);
+
+  // Column i of `entries` has these columns of the row at place i. Each column of A comes once.
+  void add(std::span<const Index> columns, View<const E> entries);
+  // By row.
+  std::vector<Buffer> result() &&;
+
+ private:
+  static constexpr Index kTogether = Sketcher::kLanes / kRealsIn<E>;
+
+  // The columns that have just come, by the tiles that they lie in.
+  struct Piece {
+    Index tile;
+    std::vector<Sketcher::Place> all = {}, untied = {};
+  };
+  // Of the rows that have one order. A *group* is those that share the lanes of a vector.
+  struct Sketches {
+    Sketches(const ColumnPlaces& places, const Order& order, std::vector<Index> members);
+
+    Index groups() const { return ceil_div(std::ssize(members), kTogether); }
+    E* samples_of(Index group, Index tile) const { return sums.column(group * tiles + slots[tile]); }
+
+    const Sketcher sketcher;
+    const std::vector<Index> members;
+    std::vector<Index> slots;  // by tile; negative unless it is sketched
+    Index tiles = 0;
+    Matrix<E> sums;
+    Matrix<E> tied;  // mixing cancels most of their digits, so it must come before the sums
+  };
+
+  std::vector<Piece> pieces_of(std::span<const Index> columns) const;
+  void sketch(const Sketches& sketches, std::span<const Index> columns, std::span<const Piece> pieces,
+              View<const E> entries, std::span<const double> factors) const;
+  void sketch_tied(const Sketches& sketches) const;
+  Buffer write(Index row, const Sketches* sketches, Index member) const;
+
+  const ColumnPlaces& places_;
+  const Tiling& tiling_;
+  const std::vector<Row> rows_;
+  // Their product with any column's factor is a normal number, unless the scales are extreme.
+  std::vector<double> row_factors_;
+  bool is_extreme_ = false;
+  Matrix<Index> starts_;  // of each tile's run among the entries, by row; negative if it has none
+  Matrix<E> entries_;
+  std::deque<Sketches> sketches_;
+  Index columns_seen_ = 0;
+};
+
+}  // namespace farsolve::numeric::low_rank
