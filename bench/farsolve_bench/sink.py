@@ -12,6 +12,7 @@ from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from socketserver import ForkingTCPServer
 from typing import Any
+from urllib.parse import parse_qs, urlsplit
 
 REFUSAL = "the sink has all"
 WORKERS = 16
@@ -54,6 +55,8 @@ class Request(BaseHTTPRequestHandler):
             piece = memoryview(bytearray(1 << 18))
             while left and (got := self.rfile.readinto(piece[:left])):
                 left -= got
+        if path.endswith("/cut"):
+            reply["cut_sha256"] = parse_qs(urlsplit(self.path).query)["sha256"][0]
         if path.endswith("/runs"):  # see src/core/api/run.hpp
             drawn = "0" * 24
             reply["run"] = "run-" + drawn + sha256(f"{path.split('/')[3]} {drawn}".encode()).hexdigest()[:8]
@@ -70,7 +73,7 @@ class Request(BaseHTTPRequestHandler):
                    for i in range(WORKERS)]
         return {"job": {"id": "sunk", "state": "uploading"}, "n": shape["n"], "resumed": False,
                 "matrix_dtype": shape.get("matrix_dtype", shape["dtype"]), "rhs_part_bytes": 1 << 22,
-                "endpoints": workers, "homes": list(range(WORKERS)), "share_homes": []}
+                "endpoints": workers, "homes": list(range(WORKERS)), "share_homes": [], "takes_slabs": True}
 
 
 if __name__ == "__main__":

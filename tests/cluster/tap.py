@@ -22,9 +22,10 @@ class Tap(ThreadingHTTPServer):
         self.bytes_of_parts = 0
         self.results_to_damage = 0
         self.before_numbers_pass: Callable[[], object] = lambda: None
-        config = folder / "tapped.toml"
-        config.write_text(f'[[endpoints]]\nname = "tap"\naddress = "127.0.0.1:{self.server_port}"')
-        self.client = farsolve.Client(config, via="tap")
+        self.redirect: Callable[[str, bytes], str] = lambda path, body: path
+        self.config = folder / "tapped.toml"
+        self.config.write_text(f'[[endpoints]]\nname = "tap"\naddress = "127.0.0.1:{self.server_port}"')
+        self.client = farsolve.Client(self.config, via="tap")
 
 
 class TappedRequest(BaseHTTPRequestHandler):
@@ -38,9 +39,9 @@ class TappedRequest(BaseHTTPRequestHandler):
         sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if self.headers["Content-Type"] == "application/octet-stream":
             self.server.before_numbers_pass()
-        reply = self.server.cluster.request(self.command, self.path, sent)
+        reply = self.server.cluster.request(self.command, self.server.redirect(self.path, sent), sent)
         body = bytearray(reply.body)
-        if "/matrix/" in self.path:
+        if "/matrix/" in self.path or "/slabs/" in self.path:
             self.server.parts.append(self.path)
             with self.server.lock:
                 self.server.bytes_of_parts += len(sent)

@@ -1,0 +1,176 @@
+"""A travels in coded slabs, and is the same job as when it travels raw."""
+
+import os
+import re
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+from common import BAD_INPUT, TAKEN, new_id
+from tap import Tap
+
+import farsolve
+from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab.command import Running
+from farsolve_lab.system import Array
+
+N = 1500  # three strips
+
+
+def ring(n: int = N, dtype: type = float) -> Array:
+    """A well-conditioned kernel between points on a circle."""
+    points = np.exp(2j * np.pi * (np.arange(n) / n) ** 1.1)
+    r = np.abs(points[:, None] - 1.01 * points)
+    return np.asarray((np.exp(2j * r) if dtype is complex else 1) / r + 10 * n * np.eye(n))
+
+
+def system_of(folder: Path, a: Array) -> System:
+    return System.of(folder, a, np.cos(np.arange(len(a))))
+
+
+def slabs_in(paths: list[str]) -> list[int]:
+    return sorted(int(found[1]) for path in paths if (found := re.search(r"/slabs/(\d+)", path)))
+
+
+@pytest.fixture
+def tap(cluster: Cluster, scratch: Path) -> Iterator[Tap]:
+    with Tap(cluster, scratch) as server:
+        threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.02}).start()
+        yield server
+        server.shutdown()
+
+
+def shuffled(a: Array) -> Array:
+    random = np.random.default_rng(1)
+    return np.ascontiguousarray(a[random.permutation(len(a))][:, random.permutation(len(a))])
+
+
+@pytest.mark.parametrize("in_file", [False, True], ids=["memory", "file"])
+@pytest.mark.parametrize("form", ["rows", "columns", "complex", "complex columns", "shuffled", "float32"])
+def test_any_layout_is_solved_from_far_fewer_bytes(cluster: Cluster, tap: Tap, scratch: Path, form: str,
+                                                   in_file: bool) -> None:
+    a = ring(dtype=complex if "complex" in form else float)
+    a = shuffled(a) if form == "shuffled" else a.astype(np.float32) if form == "float32" else a
+    a = np.asfortranarray(a) if "columns" in form else a
+    system, job_id = system_of(scratch, a), new_id()
+    np.save(system.x, tap.client.solve(system.a if in_file else a, system.b, id=job_id, coding="coded"))
+    system.check()
+    assert slabs_in(tap.parts) and len(slabs_in(tap.parts)) == len(tap.parts)
+    assert tap.bytes_of_parts < 0.6 * a.nbytes
+    assert (cluster.status(job_id)["entry_error"] > 1e-8) == (form == "float32")
+
+
+@pytest.mark.parametrize("method", ["low-rank", "dense"])
+def test_a_generated_example_is_solved(cluster: Cluster, scratch: Path, method: str) -> None:
+    system = System.example(scratch, "dam", N, seed=3)
+    cluster.ask("solve", "-o", system.x, example="dam", n=N, seed=3, coding="coded", method=method)
+    system.check()
+
+
+def test_a_small_matrix_goes_raw_by_default(tap: Tap) -> None:
+    tap.client.solve(ring(), np.ones(N))
+    assert tap.parts and not slabs_in(tap.parts)
+
+
+@pytest.mark.parametrize("first, second", [("coded", "raw"), ("raw", "coded"), ("coded", "coded")])
+def test_the_same_numbers_are_one_job_in_either_form_and_others_are_refused(
+        cluster: Cluster, tap: Tap, scratch: Path, first: str, second: farsolve.job.Coding) -> None:
+    a = ring()
+    system, job_id = system_of(scratch, a), new_id()
+    cluster.solve(system, id=job_id, coding=first)
+    again = tap.client.solve(np.asfortranarray(a), system.b, id=job_id, coding=second)
+    assert np.array_equal(again, np.load(system.x)) and not tap.parts
+    a[N - 7, 11] = np.nextafter(a[N - 7, 11], 0)
+    other = system_of(scratch / "other", a)
+    assert cluster.run("submit", other.a, other.b, id=job_id, coding=second).code == TAKEN
+
+
+def interrupt_after_a_slab(tap: Tap, system: System, job_id: str) -> None:
+    """Only slab 0 is stored when the sender is killed."""
+    is_dead = threading.Event()
+
+    def hold_the_rest(path: str, body: bytes) -> str:
+        is_held = "/slabs/" in path and "/slabs/0?" not in path
+        return "/nowhere" if is_held and is_dead.wait() else path
+
+    tap.redirect = hold_the_rest
+    sender = Running("submit", system.a, system.b, "--id", job_id, "--coding", "coded", "--via", "tap",
+                     config=tap.config)
+    try:
+        wait_until(lambda: slabs_in(tap.parts) == [0], "the first slab")
+    finally:
+        sender.kill()
+        is_dead.set()
+    tap.redirect = lambda path, body: path
+
+
+@pytest.fixture
+def second_tap(cluster: Cluster, scratch: Path) -> Iterator[Tap]:
+    (scratch / "second").mkdir()
+    with Tap(cluster, scratch / "second") as server:
+        threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.02}).start()
+        yield server
+        server.shutdown()
+
+
+def test_a_killed_sender_is_resumed_in_its_order_even_by_columns(tap: Tap, second_tap: Tap,
+                                                                 scratch: Path) -> None:
+    a = shuffled(ring())
+    system, job_id = system_of(scratch, a), new_id()
+    interrupt_after_a_slab(tap, system, job_id)
+    np.save(system.x, second_tap.client.solve(np.asfortranarray(a), system.b, id=job_id))
+    system.check()
+    assert slabs_in(second_tap.parts) == list(range(1, len(second_tap.parts) + 1)) != []
+
+
+@pytest.mark.parametrize("coding", ["coded", "raw"])
+def test_an_abandoned_upload_lends_no_slab_to_another_matrix(cluster: Cluster, tap: Tap, scratch: Path,
+                                                             coding: str) -> None:
+    a, job_id = ring(), new_id()
+    interrupt_after_a_slab(tap, system_of(scratch, a), job_id)
+    a[1:] *= 2  # the first row names the run
+    cluster.solve(system_of(scratch / "other", a), id=job_id, coding=coding)
+
+
+def test_a_slab_that_a_worker_refuses_is_sent_again_without_coding(tap: Tap, scratch: Path) -> None:
+    sizes: list[int] = []
+
+    def spoil_its_first_sum(path: str, body: bytes) -> str:
+        if "/slabs/1?" not in path:
+            return path
+        sizes.append(len(body))
+        return re.sub(r"&sum=\w+", "&sum=" + "1" * 64, path) if len(sizes) == 1 else path
+
+    tap.redirect = spoil_its_first_sum
+    system = system_of(scratch, ring())
+    np.save(system.x, tap.client.solve(system.a, system.b, coding="coded"))
+    system.check()
+    assert len(sizes) == 2 and sizes[1] > 1.5 * sizes[0]
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_a_nan_is_named_and_leaves_the_id_free(cluster: Cluster, scratch: Path, order: str) -> None:
+    a, job_id = ring(), new_id()
+    a[1203, 17] = np.nan
+    bad = system_of(scratch / "bad", np.asfortranarray(a) if order == "F" else a)
+    reply = cluster.run("submit", bad.a, bad.b, id=job_id, coding="coded")
+    assert reply.code == BAD_INPUT and "NaN at row 1203, column 17" in reply.stderr
+    cluster.solve(system_of(scratch, ring()), id=job_id, coding="coded")
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_a_file_that_is_written_during_the_upload_is_refused(tap: Tap, scratch: Path, order: str) -> None:
+    system = system_of(scratch, np.asfortranarray(ring()) if order == "F" else ring())
+
+    def write_before_the_slabs(path: str, body: bytes) -> str:
+        if "/cut?" in path:
+            with system.a.open("r+b") as file:
+                file.seek(-8, os.SEEK_END)
+                file.write(bytes(8))
+        return path
+
+    tap.redirect = write_before_the_slabs
+    with pytest.raises(farsolve.InvalidInput, match="changed while it was read"):
+        tap.client.solve(system.a, system.b, coding="coded")
