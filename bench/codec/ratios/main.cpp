@@ -88,7 +88,7 @@ void time_strip(const Matrix& a, Indices rows, const Order& cols, Effort effort)
   Encoder encoder;
   Decoder decoder;
   double seconds[] = {cpu_s_of([&] {
-                        for (Index i = 0; i < height; ++i) sent += identity.of_row(rows[i], row_of(i));
+                        for (Index i = 0; i < height; ++i) sent += identity.of_row(rows[i], 0, row_of(i));
                       }),
                       cpu_s_of(deal), 0, 0};
   for (Index k = 0; k < cols.clusters(); ++k) {

@@ -9,6 +9,7 @@ namespace {
 // A watch reads about so much at a time, and at least so many rows of what lies by columns.
 constexpr Bytes kStep = 32 * kMiB;
 constexpr Index kLeastColumnRun = 512;
+constexpr Index kRunsAtOnce = 4;
 
 }  // namespace
 
@@ -63,18 +64,26 @@ class SteadyRows::SecondLook final : public Watch {
     steady_.is_past_turn_ = true;
   }
 
-  // Of each step, it reads from the first such row to the last.
   void read_those_that(std::stop_token stop, RowRange range, bool (*are_due)(const Row&)) {
     for (Index first = range.first, end; first < range.end && !stop.stop_requested(); first = end) {
       end = std::min(range.end, round_up(first + height_, steady_.rows_at_once()));
-      RowRange due{first, end};
-      {
-        const std::lock_guard lock(steady_.mutex_);
-        while (due.first < due.end && !are_due(steady_.known_[due.first])) ++due.first;
-        while (due.first < due.end && !are_due(steady_.known_[due.end - 1])) --due.end;
-      }
-      if (due.first < due.end) steady_.show_and_compare(due, Reader::watch, inspect_);
+      const std::vector<RowRange> runs = runs_with({first, end}, are_due);
+      in_parallel(std::ssize(runs), kRunsAtOnce,
+                  [&](Index k) { steady_.show_and_compare(runs[k], Reader::watch, inspect_); });
     }
+  }
+
+  // A coded upload reads scattered rows. Unless single ones are cheap, this spans from the first to the last.
+  std::vector<RowRange> runs_with(RowRange step, bool (*are_due)(const Row&)) const {
+    const bool may_skip = steady_.has_cheap_rows();
+    std::vector<RowRange> runs;
+    const std::lock_guard lock(steady_.mutex_);
+    for (Index i = step.first; i < step.end; ++i) {
+      if (!are_due(steady_.known_[i])) continue;
+      if (runs.empty() || (may_skip && runs.back().end < i)) runs.push_back({i, i});
+      runs.back().end = i + 1;
+    }
+    return runs;
   }
 
   const SteadyRows& steady_;

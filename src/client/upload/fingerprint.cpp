@@ -56,13 +56,14 @@ const std::vector<Word>& Fingerprint::row_weights() const {
   return row_weights_;
 }
 
-void Fingerprint::add_column(Sum& sum, Index col, std::span<const double> numbers) const {
-  const std::vector<Word>& r = row_weights();
+void Fingerprint::add_column(Sum& sum, Index col, Index first_row, std::span<const double> numbers) const {
+  const Index length = std::ssize(numbers) / numbers_per_entry(parts_.dtype);
+  const auto r = std::span(row_weights()).subspan(first_row, length);
   if (parts_.dtype != pb::COMPLEX128)
-    return add_line(sum, weight(column_key_, col), r.data(), numbers.data(), parts_.n);
+    return add_line(sum, weight(column_key_, col), r.data(), numbers.data(), length);
   std::array<double, 1024> one_part;
-  for (Index first = 0; first < parts_.n; first += std::ssize(one_part)) {
-    const Index count = std::min(std::ssize(one_part), parts_.n - first);
+  for (Index first = 0; first < length; first += std::ssize(one_part)) {
+    const Index count = std::min(std::ssize(one_part), length - first);
     for (const Index part : {0, 1}) {
       for (Index k = 0; k < count; ++k) one_part[k] = numbers[2 * (first + k) + part];
       add_line(sum, weight(column_key_, 2 * col + part), &r[first], one_part.data(), count);

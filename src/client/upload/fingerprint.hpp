@@ -29,8 +29,8 @@ class Fingerprint {
   Sum sum_of(const MatrixPiece& piece, std::span<const double> numbers) const;
   // Adds to `sum` the terms of consecutive numbers of A, from entry `first` on, row after row.
   void add_terms(Sum& sum, Index first, std::span<const double> numbers) const;
-  // The same for one whole column.
-  void add_column(Sum& sum, Index col, std::span<const double> numbers) const;
+  // The same for consecutive entries of one column.
+  void add_column(Sum& sum, Index col, Index first_row, std::span<const double> numbers) const;
   void add(const Sum& terms);
   // A SHA-256 of F and the shape.
   std::string hex() const;

@@ -16,6 +16,7 @@ namespace farsolve::client {
 namespace {
 
 constexpr Bytes kReadInOneTask = 2 * kMiB;
+constexpr Index kExaminedAtOnce = 8192;  // entries, which stay in the cache meanwhile
 constexpr Index kMostThreads = 64;
 constexpr Bytes kMemoryOfAThread = 32 * kMiB;  // an encoder, a tile and a line
 
@@ -136,13 +137,18 @@ class SlabMaker::Pipeline {
   }
 
   void examine(Index line, std::span<double> numbers, Share& share) const {
-    refuse_unless_finite(line, 0, {numbers.data(), cut_.dtype(), 1, cut_.n(), cut_.n(), 1});
-    if (by_columns_) {
-      share.terms += maker_.identity_.of_column(line, numbers);
-      maker_.fingerprint_.add_column(share.of_fingerprint, line, numbers);
-    } else {
-      share.terms += maker_.identity_.of_row(line, numbers);
-      maker_.fingerprint_.add_terms(share.of_fingerprint, line * cut_.n(), numbers);
+    const Index parts = numbers_per_entry(cut_.dtype());
+    for (Index first = 0, count; first < cut_.n(); first += count) {
+      count = std::min(kExaminedAtOnce, cut_.n() - first);
+      const std::span<double> some = numbers.subspan(first * parts, count * parts);
+      if (by_columns_) {
+        share.terms += maker_.identity_.of_column(line, first, some);
+        maker_.fingerprint_.add_column(share.of_fingerprint, line, first, some);
+      } else {
+        share.terms += maker_.identity_.of_row(line, first, some);
+        maker_.fingerprint_.add_terms(share.of_fingerprint, line * cut_.n() + first, some);
+      }
+      refuse_unless_finite(line, first, {some.data(), cut_.dtype(), 1, count, count, 1});
     }
   }
 

@@ -11,7 +11,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "words are stored as they lie in memory");
 
 // Of a line. Their weights stay in the cache while all lines pass.
-constexpr Index kPlacesAtOnce = 1024;
+constexpr Index kPlacesAtOnce = 2048;
 
 FARSOLVE_VECTORIZED void separate_parts(const double* __restrict entries, Index count,
                                         double* __restrict real, double* __restrict imaginary) {
@@ -66,12 +66,12 @@ Terms Identity::of_columns(std::span<const Index> rows, std::span<const Index> c
   return of_block(of_cols_, cols, of_rows_, rows, block);
 }
 
-Terms Identity::of_row(Index row, std::span<const double> numbers) const {
-  return of_line(of_rows_, row, of_cols_, numbers);
+Terms Identity::of_row(Index row, Index first_col, std::span<const double> numbers) const {
+  return of_line(of_rows_, row, of_cols_, first_col, numbers);
 }
 
-Terms Identity::of_column(Index col, std::span<const double> numbers) const {
-  return of_line(of_cols_, col, of_rows_, numbers);
+Terms Identity::of_column(Index col, Index first_row, std::span<const double> numbers) const {
+  return of_line(of_cols_, col, of_rows_, first_row, numbers);
 }
 
 Terms Identity::of_block(const Weights& of_lines, std::span<const Index> lines, const Weights& of_places,
@@ -93,14 +93,15 @@ Terms Identity::of_block(const Weights& of_lines, std::span<const Index> lines, 
   return terms;
 }
 
-Terms Identity::of_line(const Weights& of_lines, Index line, const Weights& of_places,
+Terms Identity::of_line(const Weights& of_lines, Index line, const Weights& of_places, Index first_place,
                         std::span<const double> numbers) const {
-  const Index parts = numbers_per_entry(dtype_), length = std::ssize(of_places[0]);
-  require(std::ssize(numbers) == length * parts, "the line is whole");
+  const Index parts = numbers_per_entry(dtype_), length = std::ssize(numbers) / parts;
+  require(first_place >= 0 && first_place + length <= std::ssize(of_places[0]),
+          "the entries lie within the line");
   Terms terms;
   for (Index first = 0; first < length; first += kPlacesAtOnce) {
-    add_run(terms, of_lines, line, {&of_places[0][first], &of_places[1][first]}, &numbers[first * parts],
-            std::min(kPlacesAtOnce, length - first));
+    add_run(terms, of_lines, line, {&of_places[0][first_place + first], &of_places[1][first_place + first]},
+            &numbers[first * parts], std::min(kPlacesAtOnce, length - first));
   }
   return terms;
 }

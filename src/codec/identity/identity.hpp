@@ -49,9 +49,9 @@ class Identity {
                 std::span<const double> block) const;
   Terms of_columns(std::span<const Index> rows, std::span<const Index> cols,
                    std::span<const double> block) const;
-  // Of one whole row or column, in the user's order.
-  Terms of_row(Index row, std::span<const double> numbers) const;
-  Terms of_column(Index col, std::span<const double> numbers) const;
+  // Of consecutive entries of one row or column.
+  Terms of_row(Index row, Index first_col, std::span<const double> numbers) const;
+  Terms of_column(Index col, Index first_row, std::span<const double> numbers) const;
 
   // Of the matrix, given the terms of each of its entries once.
   Digest digest(const Terms& all) const;
@@ -61,7 +61,7 @@ class Identity {
 
   Terms of_block(const Weights& of_lines, std::span<const Index> lines, const Weights& of_places,
                  std::span<const Index> places, std::span<const double> block) const;
-  Terms of_line(const Weights& of_lines, Index line, const Weights& of_places,
+  Terms of_line(const Weights& of_lines, Index line, const Weights& of_places, Index first_place,
                 std::span<const double> numbers) const;
   void add_run(Terms& terms, const Weights& of_lines, Index line, std::array<const std::uint64_t*, 2> weights,
                const double* numbers, Index count) const;

@@ -1,14 +1,32 @@
 #include "codec/strips/strip.hpp"
 
+#include <bit>
 #include <cstring>
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 namespace farsolve::codec {
 namespace {
 
+// A strip is far larger than the caches. So its stores pass them by, and need not fetch what they overwrite.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
+void store_far(double* to, const double* from) {
+  _mm_stream_si64(reinterpret_cast<long long*>(to), std::bit_cast<long long>(*from));
+}
+void finish_far_stores() { _mm_sfence(); }
+#else
+void store_far(double* to, const double* from) { std::memcpy(to, from, sizeof(double)); }
+void finish_far_stores() {}
+#endif
+
 template <Index kParts>
 void gather(const double* row, const std::int32_t* places, Index count, double* out) {
-  for (Index k = 0; k < count; ++k)
-    std::memcpy(out + k * kParts, row + places[k] * kParts, kParts * sizeof(double));
+  for (Index k = 0; k < count; ++k) {
+    for (Index part = 0; part < kParts; ++part)
+      store_far(out + k * kParts + part, row + places[k] * kParts + part);
+  }
 }
 
 }  // namespace
@@ -38,6 +56,7 @@ void Strip::put_row(Index i, std::span<const double> row) {
     (parts_ == 1 ? gather<1> : gather<2>)(row.data(), &members_[cols_.start(cluster)], tile.shape.cols,
                                           tile[i]);
   }
+  finish_far_stores();
 }
 
 }  // namespace farsolve::codec

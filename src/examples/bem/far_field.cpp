@@ -51,6 +51,9 @@ FarField::FarField(const Kelvin& kelvin, const std::vector<Element>& elements)
 }
 
 void FarField::compute(Vec source, Index run, int axis, Influences& out) const {
+  // A large mesh outgrows the cache, and the processor does not foresee a run's twelve short arrays.
+  for (std::size_t at = 0; run + 1 < std::ssize(runs_) && at < sizeof(Elements); at += 64)
+    __builtin_prefetch(reinterpret_cast<const char*>(&runs_[run + 1]) + at);
   compute_run(kelvin_, source, axis, runs_[run], out);
 }
 
