@@ -15,8 +15,6 @@ namespace {
 
 using codec::Effort;
 
-// Until the solver reads slabs.
-constexpr bool kIsCodedByDefault = false;
 // A smaller matrix compresses less, costs more to code, and has too few strips to spread (journal/3711).
 constexpr Bytes kLeastCoded = kGiB;
 // Until the line has shown its speed, it is taken to have carried this much.
@@ -150,7 +148,7 @@ bool CodedUpload::settle_form() {
 bool CodedUpload::is_worth_trying() const {
   if (submission_.coding == Coding::coded) return true;
   const Bytes size = raw_size_of(lines_), memory = upload_memory(size, submission_.least_memory);
-  return kIsCodedByDefault && size >= kLeastCoded &&
+  return size >= kLeastCoded &&
          memory + SlabMaker::most_memory(lines_, memory) <= std::min(memory_limit(), headroom()) / 2 &&
          codec::has_like_columns(lines_, on_all_cores);
 }

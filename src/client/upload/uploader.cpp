@@ -104,13 +104,14 @@ bool Uploader::put_cut(const std::string& bytes, const std::string& digest, cons
   const std::string target = fmt::format("{}/cut?run={}&n={}&dtype={}&sha256={}", path_, escape(run_),
                                          cut.n(), name_of(cut.dtype()), digest);
   const Result<Json> reply = call_with_room({"PUT", target, bytes, kNumbers});
-  if (!reply && reply.error().code == Code::conflict) return false;
+  // It may have more slabs than a matrix may have. Any other cause will be told again for the raw parts.
+  if (!reply && (reply.error().code == Code::conflict || reply.error().code == Code::invalid)) return false;
   plan_["cut_sha256"] = reply->at("cut_sha256");
   if (cut_sha256() != digest) return true;
   plan_.erase("whole_part_homes");
   plan_.update(reply.value());
   if (plan_.at("homes").empty()) throw Failure(unexpected_reply());
-  homes_ = std::make_shared<HomeChooser>(plan_, cut.strips(), kUsualSlab);
+  homes_ = std::make_shared<HomeChooser>(plan_, this->cut().count(), kUsualSlab);  // rooms count raw parts
   bands_ = cut.bands();
   homes_of_strips_.clear();
   return true;
