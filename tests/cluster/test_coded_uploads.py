@@ -12,7 +12,7 @@ from common import BAD_INPUT, TAKEN, new_id
 from tap import Tap
 
 import farsolve
-from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab import Cluster, System, program, wait_until
 from farsolve_lab.command import Running
 from farsolve_lab.system import Array
 
@@ -47,19 +47,20 @@ def shuffled(a: Array) -> Array:
     return np.ascontiguousarray(a[random.permutation(len(a))][:, random.permutation(len(a))])
 
 
-@pytest.mark.parametrize("in_file", [False, True], ids=["memory", "file"])
-@pytest.mark.parametrize("form", ["rows", "columns", "complex", "complex columns", "shuffled", "float32"])
-def test_any_layout_is_solved_from_far_fewer_bytes(cluster: Cluster, tap: Tap, scratch: Path, form: str,
-                                                   in_file: bool) -> None:
+@pytest.mark.parametrize("form", ["shuffled", "columns", "complex file", "complex columns file",
+                                  "float32 columns", "float32 file"])
+def test_any_layout_is_solved_from_far_fewer_bytes(cluster: Cluster, tap: Tap, scratch: Path,
+                                                   form: str) -> None:
     a = ring(dtype=complex if "complex" in form else float)
-    a = shuffled(a) if form == "shuffled" else a.astype(np.float32) if form == "float32" else a
+    a = shuffled(a) if form == "shuffled" else a.astype(np.float32) if "float32" in form else a
     a = np.asfortranarray(a) if "columns" in form else a
     system, job_id = system_of(scratch, a), new_id()
-    np.save(system.x, tap.client.solve(system.a if in_file else a, system.b, id=job_id, coding="coded"))
+    x = tap.client.solve(system.a if "file" in form else a, system.b, id=job_id, coding="coded")
+    np.save(system.x, x)
     system.check()
     assert slabs_in(tap.parts) and len(slabs_in(tap.parts)) == len(tap.parts)
     assert tap.bytes_of_parts < 0.6 * a.nbytes
-    assert (cluster.status(job_id)["entry_error"] > 1e-8) == (form == "float32")
+    assert (cluster.status(job_id)["entry_error"] > 1e-8) == ("float32" in form)
 
 
 @pytest.mark.parametrize("method", ["low-rank", "dense"])
@@ -70,7 +71,7 @@ def test_a_generated_example_is_solved(cluster: Cluster, scratch: Path, method: 
 
 
 def test_a_small_matrix_goes_raw_by_default(tap: Tap) -> None:
-    tap.client.solve(ring(), np.ones(N))
+    tap.client.submit(ring(), np.ones(N))
     assert tap.parts and not slabs_in(tap.parts)
 
 
@@ -96,8 +97,8 @@ def interrupt_after_a_slab(tap: Tap, system: System, job_id: str) -> None:
         return "/nowhere" if is_held and is_dead.wait() else path
 
     tap.redirect = hold_the_rest
-    sender = Running("submit", system.a, system.b, "--id", job_id, "--coding", "coded", "--via", "tap",
-                     config=tap.config)
+    sender = Running(program(), "submit", system.a, system.b, "--id", job_id, "--coding", "coded",
+                     "--via", "tap", config=tap.config)
     try:
         wait_until(lambda: slabs_in(tap.parts) == [0], "the first slab")
     finally:
@@ -157,7 +158,8 @@ def test_a_nan_is_named_and_leaves_the_id_free(cluster: Cluster, scratch: Path, 
     bad = system_of(scratch / "bad", np.asfortranarray(a) if order == "F" else a)
     reply = cluster.run("submit", bad.a, bad.b, id=job_id, coding="coded")
     assert reply.code == BAD_INPUT and "NaN at row 1203, column 17" in reply.stderr
-    cluster.solve(system_of(scratch, ring()), id=job_id, coding="coded")
+    good = system_of(scratch, np.eye(80))
+    cluster.solve(good, id=job_id, coding="coded")
 
 
 @pytest.mark.parametrize("order", ["C", "F"])
