@@ -36,7 +36,7 @@ set_source_files_properties(
   src/numeric/low_rank/compression/packing.cpp src/numeric/system/doubled_products.cpp
   src/numeric/low_rank/fine/digits.cpp src/numeric/low_rank/fine/sketch.cpp
   src/numeric/low_rank/fine/interpolation.cpp src/numeric/low_rank/fine/cross_approximation.cpp
-  src/numeric/low_rank/cross/survey.cpp
+  src/numeric/low_rank/cross/survey.cpp src/numeric/low_rank/ordering/untying.cpp
   PROPERTIES COMPILE_OPTIONS -ffp-contract=off SKIP_PRECOMPILE_HEADERS ON)
 add_layer(src/examples FOLDERS . bem models families USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.

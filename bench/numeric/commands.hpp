@@ -28,6 +28,7 @@ struct Cases {
   Index levels = 0;
   std::vector<std::string> variants{"levels=0", "levels=1", "levels=2"};
   std::string keep;
+  bool coded = false;
 };
 
 inline const char* name_of(numeric::Verdict verdict) {

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
   app.add_option("--run", cases.run, "Neighbouring rows dealt to one group");
   app.add_option("--seed", cases.seed);
   app.add_flag("--fp32", cases.fp32, "Factor in FP32");
+  app.add_flag("--coded", cases.coded, "Order the unknowns knowing the strips of a coded upload");
   app.add_subcommand("kernels", "Speed of the kernels, beside the library's own")->callback(time_kernels);
   app.add_subcommand("complex", "Speed of complex arithmetic, beside real")->callback(time_complex_kernels);
   app.add_subcommand("growth", "Growth and error of the unrefined factors")->callback([&] {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "bench/numeric/commands.hpp"
+#include "codec/order/ordering.hpp"
 #include "examples/example.hpp"
 #include "numeric/low_rank/reference.hpp"
 
@@ -22,12 +23,31 @@ inline void side_by_side(Index threads, Index count, const std::function<void(In
   take_turns();
 }
 
+struct ExampleEntries final : codec::Entries {
+  explicit ExampleEntries(const examples::Example& example) : example(example) {}
+
+  Index rows() const override { return example.n(); }
+  Index cols() const override { return example.n(); }
+  Dtype dtype() const override { return example.dtype(); }
+  void read(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out) const override {
+    example.fill_block(rows, cols, out);
+  }
+
+  bool has_cheap_columns() const override { return example.has_cheap_blocks(); }
+
+  const examples::Example& example;
+};
+
 // b is whole once all rows have been made.
 template <Entry E>
 struct System {
   System(const examples::Example& example, const Cases& cases) : example(example), b(example.n(), 1) {
     a.for_each = std::bind_front(side_by_side, cases.threads);
-    if (cases.unstored) return;
+    if (!cases.unstored) store(cases);
+    if (cases.coded) a.strips = senders_clusters(cases);
+  }
+
+  void store(const Cases& cases) {
     stored = Matrix<E>(a.n, a.n);
     constexpr Index kRows = 96;
     a.for_each(ceil_div(a.n, kRows), [&](Index k) {
@@ -35,6 +55,20 @@ struct System {
     });
     if (cases.shuffled) shuffle(examples::Noise(a.n));
     a.with_rows = low_rank::LocalMatrix<E>::of({stored.data, a.n, a.n}).with_rows;
+  }
+
+  std::vector<std::vector<Index>> senders_clusters(const Cases& cases) const {
+    const codec::Ordering ordering =
+        cases.unstored
+            ? codec::find_ordering(ExampleEntries(example), a.for_each)
+            : codec::find_ordering(
+                  codec::EntriesInMemory(stored.buffer().template as<const double>(), a.n, example.dtype()),
+                  a.for_each);
+    const codec::Order& order = ordering.rows;
+    std::vector<std::vector<Index>> clusters;
+    for (Index k = 0; k < order.clusters(); ++k)
+      clusters.emplace_back(order.cluster(k).begin(), order.cluster(k).end());
+    return clusters;
   }
 
   void fill(Index first, View<E> rows) const {

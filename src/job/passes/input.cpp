@@ -174,20 +174,31 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal(
   double mean_threads = 0;
   for (const Member& member : members) mean_threads += double(member.threads) / double(members.size());
   const bool spares_coordinator = workers > kReadersToSpareCoordinator;
-  for (const wire::StoredBlock& part : parts_) {
+  // Strips are few and of many sizes, so the small ones come last, and even out the whole shares.
+  const auto size_of = [this](const wire::StoredBlock& part) {
+    return shape_.is_coded() ? double(shape_.rows_in(part.index()) * shape_.parts()) / double(shape_.n) : 1;
+  };
+  std::vector<wire::StoredBlock> by_size = parts_;
+  std::ranges::stable_sort(by_size, std::greater{}, size_of);
+  std::vector<double> dealt(members.size());
+  for (const wire::StoredBlock& part : by_size) {
     std::vector<WorkerId> candidates = holders_of(part);
     const bool only_parity = candidates.empty();
     for (WorkerId worker = 0; only_parity && worker < worker_group_.size(); ++worker)
       candidates.push_back(worker);
 
-    const double due = 1 + kReadingSlack * (part.index() + 1) / workers;
+    const double due = shape_.is_coded()
+                           ? kReadingSlack * double(shape_.parts()) / double(workers) - size_of(part)
+                           : 1 + kReadingSlack * (part.index() + 1) / workers;
     const WorkerId reader = std::ranges::min(candidates, {}, [&](WorkerId worker) {
-      const double load = double(readers[worker].size()) * mean_threads / double(members[worker].threads);
-      return std::tuple(spares_coordinator && worker == worker_group_.self(),
-                        load > due || !is_near(part, worker), load);
+      const double load = dealt[worker] * mean_threads / double(members[worker].threads);
+      // The coordinator's twin would have to decode for two.
+      const bool is_spared = spares_coordinator && worker == worker_group_.self() && !shape_.is_coded();
+      return std::tuple(is_spared, (load > due && load > 0) || !is_near(part, worker), load);
     });
-    readers[reader].push_back(part);
+    readers[reader].push_back(part), dealt[reader] += size_of(part);
   }
+  for (std::vector<wire::StoredBlock>& own : readers) std::ranges::sort(own, {}, &wire::StoredBlock::index);
   return readers;
 }
 

@@ -41,7 +41,7 @@ Surveyor surveyor_of(const LocalMatrix<E>& a) {
     for (Index part = 1; part < kMostParts; ++part) sizes[0].add(sizes[part]);
     return sizes[0];
   };
-  return {find_neighbours, measure_columns};
+  return {.find_neighbours = find_neighbours, .measure_columns = measure_columns, .strips = a.strips};
 }
 
 }  // namespace

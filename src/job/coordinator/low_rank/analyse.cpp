@@ -19,8 +19,11 @@ Surveyor surveyor_of(DistributedMatrix& matrix) {
     offload(Lane::io, [&] { neighbours.set(0, records.as<const std::byte>()); });
     return neighbours;
   };
-  return {find_neighbours, matrix.scaling_passes().measure_columns,
-          [](const std::function<void()>& work) { offload(Lane::compute, work); }};
+  Surveyor surveyor{find_neighbours, matrix.scaling_passes().measure_columns,
+                    [](const std::function<void()>& work) { offload(Lane::compute, work); }};
+  for (Index part = 0; matrix.shape().is_coded() && part < matrix.shape().parts(); ++part)
+    surveyor.strips.push_back(matrix.shape().rows_of(part));
+  return surveyor;
 }
 
 Sampled sample(const Services& services, const Input& input, const pb::Job& job, Index count, double place) {

@@ -19,7 +19,8 @@ CodedRunReader::CodedRunReader(const matrix::Rows& rows, const Analysis& analysi
                                Bytes memory)
     : rows_(rows),
       tiling_(analysis.tiling),
-      places_(analysis),
+      places_(analysis,
+              [&cols = rows.shape().cols](Index column) { return cols.group_at(cols.position_of(column)); }),
       position_of_(inverse_of(tiling_.rows)),
       most_kept_(memory / kMemoryPerKept),
       most_packing_(memory / kMemoryPerPacking / threads),
@@ -101,7 +102,8 @@ void CodedRunReader::serve(const matrix::Part& part) {
     await_company(part.index);
     const auto turn = decoding_.acquire();
     if (queue.waiting.empty()) break;
-    if (queue.waiting.size() > 1) probe("low_rank.decoded_part_for_several_strips");
+    probe(queue.waiting.size() > 1 ? "low_rank.decoded_part_for_several_strips"
+                                   : "low_rank.decoded_part_for_one_strip");
     Requests requests = queue.waiting;
     const std::shared_ptr<Request> ahead = requests.emplace_back(rows_to_sketch_ahead(part.index));
     const Status status =
@@ -129,21 +131,26 @@ void CodedRunReader::decode(const matrix::Part& part, const Requests& requests) 
   std::vector<typename TilePacker<E>::Row> packed;
   std::vector<WantedRow*> takers;
   Bytes memory = 0;
+  matrix::TileScan scan{.most_rows = 1};
   for (const auto& request : requests) {
     for (WantedRow& row : request->rows) {
       if (row.runs || memory > most_packing_) continue;
       packed.push_back(
           {shape.place_of(tiling_.rows[row.position]), row.position, &request->order, row.own_tiles});
       memory += TilePacker<E>::memory_for(places_, packed.back());
+      scan.most_rows = std::max(scan.most_rows, packed.back().place + 1);
       takers.push_back(&row);
     }
   }
   std::optional<TilePacker<E>> packer;
   offload(Lane::compute, [&] { packer.emplace(places_, std::move(packed)); });
-  rows_.scan_tiles(part, [&](const matrix::Tile& tile) {
-    packer->add(shape.cols.members(tile.first_col, tile.first_col + tile.cols),
-                {reinterpret_cast<const E*>(tile.numbers.data()), tile.cols, tile.rows, tile.cols});
-  });
+  rows_.scan_tiles(
+      part,
+      [&](const matrix::Tile& tile) {
+        packer->add(shape.cols.members(tile.first_col, tile.first_col + tile.cols),
+                    {reinterpret_cast<const E*>(tile.numbers.data()), tile.cols, tile.rows, tile.cols});
+      },
+      scan);
   std::vector<Buffer> runs;
   offload(Lane::compute, [&] { runs = std::move(*packer).result(), packer.reset(); });
   for (std::size_t i = 0; i < takers.size(); ++i) takers[i]->runs = std::move(runs[i]);

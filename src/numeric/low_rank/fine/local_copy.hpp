@@ -22,6 +22,7 @@ struct LocalMatrix {
   std::function<void(Index first_row, Index rows, const Use&)> with_rows;
   // For each number below `count`, in any order or side by side.
   std::function<void(Index count, const Work&)> for_each;
+  std::vector<std::vector<Index>> strips = {};  // see Surveyor
 };
 
 template <Entry E>

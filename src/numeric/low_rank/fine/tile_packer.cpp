@@ -25,17 +25,22 @@ FARSOLVE_VECTORIZED void turn_into_lanes(const std::array<const E*, kRows>& give
 
 }  // namespace
 
-ColumnPlaces::ColumnPlaces(const Analysis& of)
-    : analysis(of), of_a(of.tiling.n()), mixing(of.column_untying.conjugate()), mixing_of_tied(mixing) {
+ColumnPlaces::ColumnPlaces(const Analysis& of, const std::function<Index(Index)>& cluster_of)
+    : analysis(of), of_a(of.tiling.n()), mixing(of.column_untying.conjugate()) {
   const Tiling& tiling = analysis.tiling;
   for (Index tile = 0; tile < tiling.blocks(); ++tile) {
     for (Index k = 0; k < tiling.width(tile); ++k)
       of_a[tiling.columns[tiling.starts[tile] + k]] = {std::int32_t(tile), std::int32_t(k)};
   }
-  for (Tie& tie : mixing_of_tied.ties) {
-    const Index first = std::exchange(tie.first, std::ssize(tied));
-    for (const Index column : std::span(tiling.columns).subspan(first, tie.count))
-      of_a[column].among_tied = std::int32_t(tied.size()), tied.push_back(of_a[column]);
+  for (const Tie& tie : mixing.ties) {
+    const auto columns = std::span(tiling.columns).subspan(tie.first, tie.count);
+    if (std::ranges::count(columns, cluster_of(columns[0]), cluster_of) == tie.count) {
+      of_a[columns[0]].leads = &tie;
+      continue;
+    }
+    mixing_of_torn.ties.push_back({std::ssize(torn), tie.count, tie.weights});
+    for (const Index column : columns)
+      of_a[column].among_torn = std::int32_t(torn.size()), torn.push_back(of_a[column]);
   }
 }
 
@@ -45,7 +50,7 @@ TilePacker<E>::Sketches::Sketches(const ColumnPlaces& places, const Order& order
   for (Index tile = 0; tile < places.analysis.tiling.blocks(); ++tile)
     slots.push_back(order.sketches(tile) ? tiles++ : -1);
   sums = Matrix<E>::zeros(kTogether * order.samples, groups() * tiles);
-  tied = Matrix<E>(kTogether, groups() * std::ssize(places.tied));
+  torn = Matrix<E>(kTogether, groups() * std::ssize(places.torn));
 }
 
 template <Entry E>
@@ -53,7 +58,7 @@ Bytes TilePacker<E>::memory_for(const ColumnPlaces& places, const Row& row) {
   const Tiling& tiling = places.analysis.tiling;
   const Order& order = *row.order;
   Index entries = order.samples * (order.is_first() ? tiling.blocks() : std::ssize(order.sketched));
-  if (order.samples > 0) entries += std::ssize(places.tied);
+  if (order.samples > 0) entries += std::ssize(places.torn);
   for (const Index tile : RunWriter::tiles_for(order, tiling.block_of(row.position), row.own_tiles))
     entries += tiling.width(tile);
   return entries * Bytes(sizeof(E));
@@ -89,6 +94,21 @@ TilePacker<E>::TilePacker(const ColumnPlaces& places, std::vector<Row> rows)
 }
 
 template <Entry E>
+auto TilePacker<E>::ties_among(std::span<const Index> columns) const -> std::vector<WholeTie> {
+  std::vector<WholeTie> ties;
+  for (const Index column : columns) {
+    const Tie* const tie = places_.of_a[column].leads;
+    if (!tie) continue;
+    WholeTie& whole = ties.emplace_back(WholeTie{tie});
+    for (const Index member : std::span(tiling_.columns).subspan(tie->first, tie->count)) {
+      whole.columns.push_back(std::ranges::find(columns, member) - columns.begin());
+      require(whole.columns.back() < std::ssize(columns), "a cluster's columns come together");
+    }
+  }
+  return ties;
+}
+
+template <Entry E>
 auto TilePacker<E>::pieces_of(std::span<const Index> columns) const -> std::vector<Piece> {
   std::vector<Piece> pieces;
   std::vector<Index> piece_of(tiling_.blocks(), -1);
@@ -97,7 +117,7 @@ auto TilePacker<E>::pieces_of(std::span<const Index> columns) const -> std::vect
     if (piece_of[place.tile] < 0) piece_of[place.tile] = std::ssize(pieces), pieces.push_back({place.tile});
     Piece& piece = pieces[piece_of[place.tile]];
     piece.all.push_back({j++, place.in_tile});
-    if (place.among_tied < 0) piece.untied.push_back(piece.all.back());
+    if (place.among_torn < 0) piece.untorn.push_back(piece.all.back());
   }
   return pieces;
 }
@@ -138,8 +158,9 @@ template <Entry E>
 void TilePacker<E>::sketch(const Sketches& sketches, std::span<const Index> columns,
                            std::span<const Piece> pieces, View<const E> entries,
                            std::span<const double> factors) const {
-  const Matrix<E> lanes(kTogether, entries.rows);
-  const Index tied = std::ssize(places_.tied);
+  const Matrix<E> lanes(kTogether, entries.rows), tied(kTogether, kMostTiedRows);
+  const std::vector<WholeTie> ties = ties_among(columns);
+  const Index torn = std::ssize(places_.torn);
   for (Index group = 0; group < sketches.groups(); ++group) {
     std::array<const E*, kTogether> rows;
     std::array<double, kTogether> row_factors;
@@ -148,30 +169,35 @@ void TilePacker<E>::sketch(const Sketches& sketches, std::span<const Index> colu
       rows[lane] = entries.column(rows_[i].place), row_factors[lane] = row_factors_[i];
     }
     turn_into_lanes<E>(rows, row_factors, factors, lanes.data);
+    for (const auto& [tie, members] : ties) {
+      for (Index k = 0; k < tie->count; ++k) std::copy_n(lanes.column(members[k]), kTogether, tied.column(k));
+      places_.mixing.template apply_to_stored<E>(tie->first, tied.col_range(0, tie->count));
+      for (Index k = 0; k < tie->count; ++k) std::copy_n(tied.column(k), kTogether, lanes.column(members[k]));
+    }
     for (const Piece& piece : pieces) {
       if (sketches.slots[piece.tile] < 0) continue;
       // The next group's sums are far from the cache, and are touched in no order.
       const E* const next = sketches.samples_of(std::min(group + 1, sketches.groups() - 1), piece.tile);
-      for (Index k = 0; k < sketches.sums.rows && 4 * std::ssize(piece.untied) >= sketches.sketcher.samples();
+      for (Index k = 0; k < sketches.sums.rows && 4 * std::ssize(piece.untorn) >= sketches.sketcher.samples();
            k += kTogether)
         __builtin_prefetch(next + k, 1, 2);
-      sketches.sketcher.add_scattered(as_reals<E>(lanes), piece.untied,
+      sketches.sketcher.add_scattered(as_reals<E>(lanes), piece.untorn,
                                       reinterpret_cast<double*>(sketches.samples_of(group, piece.tile)));
     }
-    for (Index j = 0; tied > 0 && j < lanes.cols; ++j) {
-      if (const Index k = places_.of_a[columns[j]].among_tied; k >= 0)
-        std::copy_n(lanes.column(j), kTogether, sketches.tied.column(group * tied + k));
+    for (Index j = 0; torn > 0 && j < lanes.cols; ++j) {
+      if (const Index k = places_.of_a[columns[j]].among_torn; k >= 0)
+        std::copy_n(lanes.column(j), kTogether, sketches.torn.column(group * torn + k));
     }
   }
 }
 
 template <Entry E>
-void TilePacker<E>::sketch_tied(const Sketches& sketches) const {
-  const Index tied = std::ssize(places_.tied);
-  for (Index group = 0; tied > 0 && group < sketches.groups(); ++group) {
-    const View<E> lanes = sketches.tied.col_range(group * tied, (group + 1) * tied);
-    places_.mixing_of_tied.template apply_to_stored<E>(0, lanes);
-    for (std::int32_t k = 0; const ColumnPlaces::Place& place : places_.tied) {
+void TilePacker<E>::sketch_torn(const Sketches& sketches) const {
+  const Index torn = std::ssize(places_.torn);
+  for (Index group = 0; torn > 0 && group < sketches.groups(); ++group) {
+    const View<E> lanes = sketches.torn.col_range(group * torn, (group + 1) * torn);
+    places_.mixing_of_torn.template apply_to_stored<E>(0, lanes);
+    for (std::int32_t k = 0; const ColumnPlaces::Place& place : places_.torn) {
       const Sketcher::Place one{k++, place.in_tile};
       if (sketches.slots[place.tile] < 0) continue;
       sketches.sketcher.add_scattered(as_reals(lanes), {&one, 1},
@@ -204,7 +230,7 @@ std::vector<Buffer> TilePacker<E>::result() && {
   require(columns_seen_ == tiling_.n(), "every column has come once");
   std::vector<Buffer> packed(rows_.size());
   for (const Sketches& sketches : sketches_) {
-    sketch_tied(sketches);
+    sketch_torn(sketches);
     for (Index member = 0; const Index i : sketches.members) packed[i] = write(i, &sketches, member++);
   }
   for (Index i = 0; i < std::ssize(rows_); ++i) {

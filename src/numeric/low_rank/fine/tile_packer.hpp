@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "numeric/low_rank/fine/row_packer.hpp"
 
@@ -8,19 +9,21 @@ namespace farsolve::numeric::low_rank {
 
 // What all TilePackers of an analysis share.
 struct ColumnPlaces {
-  // The analysis must outlive it.
-  explicit ColumnPlaces(const Analysis& analysis);
+  // The analysis must outlive it. Columns of A that have the same `cluster_of` will come together.
+  ColumnPlaces(const Analysis& analysis, const std::function<Index(Index column)>& cluster_of);
+  ColumnPlaces(const ColumnPlaces&) = delete;
 
   struct Place {
     std::int32_t tile, in_tile;
-    std::int32_t among_tied = -1;
+    std::int32_t among_torn = -1;
+    const Tie* leads = nullptr;  // if it is the first of one that comes whole
   };
 
   const Analysis& analysis;
   std::vector<Place> of_a;  // by column
   Untying mixing;           // turns a row a into a·Qᴴ
-  std::vector<Place> tied;  // by position
-  Untying mixing_of_tied;   // the same, among those alone
+  std::vector<Place> torn;  // of the ties whose columns do not come together, by position
+  Untying mixing_of_torn;   // among those alone
 };
 
 // Makes a RowPacker's runs from rows that come a few columns at a time, as a coded strip's do. It holds only
@@ -53,7 +56,7 @@ class TilePacker {
   // The columns that have just come, by the tiles that they lie in.
   struct Piece {
     Index tile;
-    std::vector<Sketcher::Place> all = {}, untied = {};
+    std::vector<Sketcher::Place> all = {}, untorn = {};
   };
   // Of the rows that have one order. A *group* is those that share the lanes of a vector.
   struct Sketches {
@@ -67,13 +70,20 @@ class TilePacker {
     std::vector<Index> slots;  // by tile; negative unless it is sketched
     Index tiles = 0;
     Matrix<E> sums;
-    Matrix<E> tied;  // mixing cancels most of their digits, so it must come before the sums
+    Matrix<E> torn;  // mixing cancels most of their digits, so it must come before the sums
   };
 
+  // A tie that has just come, and where its columns are among those.
+  struct WholeTie {
+    const Tie* tie;
+    std::vector<Index> columns = {};
+  };
+
+  std::vector<WholeTie> ties_among(std::span<const Index> columns) const;
   std::vector<Piece> pieces_of(std::span<const Index> columns) const;
   void sketch(const Sketches& sketches, std::span<const Index> columns, std::span<const Piece> pieces,
               View<const E> entries, std::span<const double> factors) const;
-  void sketch_tied(const Sketches& sketches) const;
+  void sketch_torn(const Sketches& sketches) const;
   Buffer write(Index row, const Sketches* sketches, Index member) const;
 
   const ColumnPlaces& places_;

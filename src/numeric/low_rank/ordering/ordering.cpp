@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "core/probe.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/low_rank/ordering/clusters.hpp"
 
@@ -11,6 +12,9 @@ namespace {
 // Narrower tiles do not compress in any order.
 constexpr Index kNarrowestCluster = 8;
 constexpr double kNearlyAsCompact = 1.1;
+// With so few of the largest entries between blocks, the graph has fallen apart. A connected surface has over
+// one for each row. Strips may then have some more.
+constexpr Index kRowsPerLink = 8, kMoreLinksInStrips = 4;
 // A *stray* is an entry of at least this share of its row's largest, outside the blocks that its own has most
 // to do with. Each adds to the ranks of all the tiles that elimination fills in.
 constexpr double kLeastStray = 1.0 / 32;
@@ -185,8 +189,26 @@ Analysis lay_out(const Layout& layout, Index widest) {
   return analysis;
 }
 
+// The strips' matched columns. Narrow strips are joined, and wide ones divided evenly.
+std::vector<std::vector<Index>> clusters_of(std::span<const std::vector<Index>> strips,
+                                            const Matching& matching, Index widest) {
+  std::vector<std::vector<Index>> clusters(1);
+  for (const std::vector<Index>& rows : strips) {
+    const Index size = std::ssize(rows), pieces = ceil_div(size, widest);
+    for (Index piece = 0; piece < pieces; ++piece) {
+      const Index first = piece * size / pieces, end = (piece + 1) * size / pieces;
+      if (std::ssize(clusters.back()) + end - first > widest) clusters.emplace_back();
+      for (const Index row : std::span(rows).subspan(first, end - first)) {
+        if (matching.column_of[row] != kUnmatched) clusters.back().push_back(matching.column_of[row]);
+      }
+    }
+  }
+  return clusters;
+}
+
 // Without the scalings. Any order gives the right x.
-Analysis order(const Neighbours& neighbours, const Matching& matching, Index width) {
+Analysis order(const Neighbours& neighbours, const Matching& matching, Index width,
+               std::span<const std::vector<Index>> strips) {
   const Index n = neighbours.n(), matched = n - std::ranges::count(matching.row_of, kUnmatched);
   const Analysis natural{.tiling = Tiling::natural(n, width)};
   // The large entries then crowd into a few columns, and say nothing of places: log r is largest far away.
@@ -195,10 +217,19 @@ Analysis order(const Neighbours& neighbours, const Matching& matching, Index wid
   layout.clusters = find_clusters(neighbours, matching, layout.ties, int(ceil_div(matched, width)));
   if (layout.clusters.empty()) return natural;
   add_unmatched(layout, matching);
-  const Analysis clustered = lay_out(layout, std::min(kWidestTile, width + width / 4));
+  const Index widest = std::min(kWidestTile, width + width / 4);
+  const Analysis clustered = lay_out(layout, widest);
+  const Index cut = cut_of(clustered.tiling, neighbours);
+  // Of many small bodies, the largest entries do not tell which lie near each other. A sender's samples do.
+  if (!strips.empty() && cut * kRowsPerLink <= n) {
+    Layout sampled{matching.row_of, layout.ties, clusters_of(strips, matching, widest)};
+    add_unmatched(sampled, matching);
+    const Analysis stored = lay_out(sampled, widest);
+    if (cut_of(stored.tiling, neighbours) * kRowsPerLink <= kMoreLinksInStrips * n)
+      return probe("low_rank.blocks_from_strips"), stored;
+  }
   const bool keep =
-      layout.ties.empty() && double(cut_of(natural.tiling, neighbours)) <=
-                                 kNearlyAsCompact * double(cut_of(clustered.tiling, neighbours));
+      layout.ties.empty() && double(cut_of(natural.tiling, neighbours)) <= kNearlyAsCompact * double(cut);
   return keep ? natural : clustered;
 }
 
@@ -207,7 +238,7 @@ bool is_worth_ordering(Index n, Index width) { return n > width && width >= kNar
 Analysis analysis_of(const Surveyor& surveyor, Scaling scaling, Survey survey, Index width) {
   Analysis analysis;
   surveyor.compute([&] {
-    analysis = order(survey.neighbours, survey.matching, width);
+    analysis = order(survey.neighbours, survey.matching, width, surveyor.strips);
     analysis.has_strays = has_strays(analysis.tiling, survey.neighbours);
   });
   analysis.scaling = std::move(scaling), analysis.balancing = std::move(survey.balancing);

@@ -15,6 +15,9 @@ struct Surveyor {
   std::function<ColumnSizes(const Scaling& of_rows)> measure_columns;
   // Runs arithmetic that may take a second, and makes no pass.
   std::function<void(std::function<void()>)> compute = [](const std::function<void()>& work) { work(); };
+  // Of a coded matrix: the rows that its sender took for neighbours, with near sets one after another. Each
+  // row is in one.
+  std::vector<std::vector<Index>> strips = {};
 };
 
 // Chooses blocks of about `width` unknowns that lie close together, so that most tiles have low rank. The

@@ -2,10 +2,13 @@
 
 #include <array>
 
+#include "core/vectorize.hpp"
 #include "farsolve/numeric.pb.h"
 
 namespace farsolve::numeric::low_rank {
 namespace {
+
+constexpr Index kSumsAtOnce = 4;
 
 template <Entry E>
 E weight_of(const Tie& tie, Op op, Index i, Index k) {
@@ -18,12 +21,39 @@ E weight_of(const Tie& tie, Op op, Index i, Index k) {
   }
 }
 
+// W·x, to the bits of the plain loop. All the unknowns of an antenna's wire are one tie, and mixing them
+// would take longer than all the rest of compressing.
+FARSOLVE_VECTORIZED void multiply_weights(const Tie& tie, const Complex* x, Complex* product) {
+  using Two [[gnu::vector_size(2 * sizeof(Complex)), gnu::aligned(sizeof(double)), gnu::may_alias]] = double;
+  constexpr Index kAtOnce = 2 * kSumsAtOnce;
+  for (Index top = 0; top < tie.count; top += kAtOnce) {
+    const Index first = std::min(top, tie.count - kAtOnce);
+    Two sums[kSumsAtOnce] = {};
+    for (Index k = 0; k < tie.count; ++k) {
+      const Two* const weights = reinterpret_cast<const Two*>(&tie.weights[first + k * tie.count]);
+      const double re = x[k].real(), im = x[k].imag();
+      const Two turned{-im, im, -im, im};
+#pragma GCC unroll 4
+      for (Index i = 0; i < kSumsAtOnce; ++i)
+        sums[i] += weights[i] * re + __builtin_shufflevector(weights[i], weights[i], 1, 0, 3, 2) * turned;
+    }
+    for (Index i = 0; i < kSumsAtOnce; ++i) reinterpret_cast<Two*>(product + first)[i] = sums[i];
+  }
+}
+
 // entry(i, j) is entry j of the tie's row i.
 template <Entry E>
 void mix(const Tie& tie, Op op, Index length, const auto& entry) {
-  std::array<E, kMostTiedRows> old;
+  std::array<E, kMostTiedRows> old, mixed;
   for (Index j = 0; j < length; ++j) {
     for (Index k = 0; k < tie.count; ++k) old[k] = entry(k, j);
+    if constexpr (!std::floating_point<E>) {
+      if (op == Op::plain && tie.count >= 2 * kSumsAtOnce) {
+        multiply_weights(tie, old.data(), mixed.data());
+        for (Index i = 0; i < tie.count; ++i) entry(i, j) = mixed[i];
+        continue;
+      }
+    }
     for (Index i = 0; i < tie.count; ++i) {
       E sum{};
       for (Index k = 0; k < tie.count; ++k) sum += weight_of<E>(tie, op, i, k) * old[k];

@@ -70,6 +70,27 @@ TEST(Neighbours, ARecordOfAnotherMatrixIsRefused) {
   EXPECT_THROW(Neighbours(30, 1).set(30, records), Failure);
 }
 
+TEST(Ordering, TakesASendersStripsOnlyForSmallBodiesThatTheyLeaveWhole) {
+  constexpr Index kBody = 25, kStrips = 8, kOrder = 4 * kStrips * kBody, kWidth = kOrder / kStrips;
+  const Matrix<double> bodies = gaussian<double>(kOrder, kOrder, 1);
+  for (Index i = 0; i < kOrder; ++i) {
+    for (Index j = 0; j < kOrder; ++j)
+      bodies(j, i) = i == j ? 4 : i / kBody == j / kBody ? 1 + bodies(j, i) / 9 : 1e-3;
+  }
+  const auto rows_of = [&](RowBlock<double> rows, Index run) {
+    LocalMatrix<double> a = LocalMatrix<double>::of(rows);
+    a.strips.resize(run > 0 ? kStrips : 0);
+    for (Index row = 0; run > 0 && row < kOrder; ++row) a.strips[row / run % kStrips].push_back(row);
+    return Tiling::decode(kOrder, analyse(a, kWidth).tiling.encode()).rows;
+  };
+  const RowBlock<double> apart{bodies.data, kOrder, kOrder};
+  for (Index position = 0; const Index row : rows_of(apart, kBody))
+    ASSERT_EQ(row / kBody % kStrips, position++ / kWidth);
+  EXPECT_EQ(rows_of(apart, 5), rows_of(apart, 0));
+  const Problem dam("dam", kOrder);
+  EXPECT_EQ(rows_of(dam.rows(), kBody), rows_of(dam.rows(), 0));
+}
+
 // An equation t₁ + t₂ = 0, or a footing's equilibrium, hides the tractions' other entries from an
 // equilibration.
 TEST(Ordering, MendsScalesThatLeaveColumnsWithoutARowAndNoOthers) {

@@ -23,6 +23,12 @@ struct Stored {
     }
     const Complex weight = kRealsIn<E> == 2 ? Complex(3, 1) : 3;
     analysis.column_untying.ties = {{7, 2, {1, weight, 0, -3}}, {kOrder - 2, 2, {2, 1, weight, 5}}};
+    // A large tie whose columns come together.
+    const Matrix<E> weights = gaussian<E>(11, 11, 4);
+    std::vector<Tie>& ties = analysis.column_untying.ties;
+    ties.insert(ties.begin() + 1, {160, 11, {weights.data, weights.data + 11 * 11}});
+    for (Index k = 0; k < 11; ++k)
+      std::swap(*std::ranges::find(columns, analysis.tiling.columns[160 + k]), columns[100 - 3 * k]);
     analysis.untying.ties = {{positions[3], 2, {1, 100, 0, -100}}};
   }
 
@@ -38,9 +44,9 @@ struct Stored {
   }
 
   std::vector<Buffer> pack(std::vector<typename TilePacker<E>::Row> some) const {
-    const ColumnPlaces places(analysis);
+    const std::vector<Index> positions = inverse_of(columns);
+    const ColumnPlaces places(analysis, [&](Index column) { return positions[column] / 64; });
     TilePacker<E> packer(places, std::move(some));
-    const std::vector<Index> columns = examples::Noise(2).permutation(kOrder);
     for (Index first = 0; first < kOrder; first += 64) {
       const auto cluster = std::span(columns).subspan(first, std::min<Index>(64, kOrder - first));
       packer.add(cluster, gather_rows<E>(rows, cluster));
@@ -68,6 +74,7 @@ struct Stored {
   }
 
   Analysis analysis;
+  std::vector<Index> columns = examples::Noise(2).permutation(kOrder);  // as they come
   const Matrix<E> rows = gaussian<E>(kOrder, kRows, 3);
   const std::vector<Index> positions{0,  1,   2,   3,   4,   5,   60,  61,  62,  63, 64,
                                      65, 170, 171, 172, 173, 174, 329, 330, 331, 332};
@@ -105,6 +112,19 @@ TYPED_TEST(TilePackerTest, ARowsBytesDoNotDependOnWhichOthersAreWanted) {
   const std::vector<Buffer> together = stored.pack(wanted);
   for (std::size_t i = 0; i < wanted.size(); ++i)
     EXPECT_EQ(stored.pack({wanted[i]})[0].view(), together[i].view());
+}
+
+TEST(Untying, ALargeComplexTieIsMixedToTheBitsOfThePlainSum) {
+  for (Index count = 2; count <= kMostTiedRows; ++count) {
+    const Matrix<Complex> weights = gaussian<Complex>(count, count, 1), x = gaussian<Complex>(count, 1, 2);
+    const auto y = Matrix<Complex>::copy_of(x);
+    Untying{{{0, count, {weights.data, weights.data + count * count}}}}.apply<Complex>(Op::plain, 0, y);
+    for (Index i = 0; i < count; ++i) {
+      Complex sum = 0;
+      for (Index k = 0; k < count; ++k) sum += weights(i, k) * x(k, 0);
+      EXPECT_EQ(y(i, 0), sum) << count;
+    }
+  }
 }
 
 }  // namespace
