@@ -12,6 +12,9 @@ namespace farsolve::numeric {
 namespace {
 
 constexpr double kFaint = 0x1p-1000;
+// A row such as an unknown less the mean of others sums to a power of two, give or take a rounding that
+// depends on the order of its columns. Its scale must not.
+constexpr double kPastTies = 1 + 0x1p-30;
 
 // Beyond that of any quotient of two doubles, and well within Wide's.
 bool is_exponent(int exponent) { return -4096 < exponent && exponent < 4096; }
@@ -186,7 +189,7 @@ void Equilibration::begin_row(Index index, const RowMagnitudes::Row& sizes, Coun
   const bool is_flawed = sizes.largest == 0 || !std::isfinite(sizes.largest);
   int exponent = is_flawed ? 0 : -std::ilogb(sizes.largest);
   if (!is_flawed && row_norm_ == RowNorm::sum && is_ordinary(exponent))
-    exponent -= std::ilogb(double(sizes.sum * power_of_two(exponent)));
+    exponent -= std::ilogb(double(sizes.sum * power_of_two(exponent)) * kPastTies);
   count_row({index, exponent}, count);
   if (is_flawed) {
     Index& first = sizes.largest == 0 ? zero_row_ : nonfinite_row_;
