@@ -283,6 +283,7 @@ paths:
             For many machines that each upload a share, and ask about its first part at that part's home.
           schema: {type: integer}
         - {name: run, in: query, description: "Without it, the upload that was opened last.", schema: {$ref: "#/components/schemas/Run"}}
+        - {name: cut, in: query, description: "A cut's SHA-256. Then `matrix` lists its slabs, with their sums as digests, and the cut itself. Otherwise it lists raw parts.", schema: {type: string}}
       responses:
         "200":
           description: One index may appear with several digests.
@@ -323,6 +324,58 @@ paths:
             64 × ((plain size ÷ 1024 − 1) | 1) bytes, in hexadecimal, end to end.
           schema: {type: string}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/cut:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    put:
+      summary: Lets the run's upload take slabs. Its first cut stays in force.
+      parameters:
+        - {$ref: "#/components/parameters/sha256"}
+        - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
+        - {$ref: "#/components/parameters/run"}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The cut that is in force, which may be another sender's.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cut_sha256, endpoints, homes]
+                properties:
+                  cut_sha256: {type: string}
+                  endpoints: {type: array, items: {type: object}, description: As in the plan.}
+                  homes: {type: array, items: {type: integer}, description: "The slabs of strip s are best sent to endpoints[homes[s mod the length of homes]]."}
+                  room_of_sites: {type: object, additionalProperties: {type: integer}, description: "As in the plan, in strips."}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: The cut of the run's upload, or of the committed job, for a sender that resumes.
+      parameters: [{$ref: "#/components/parameters/run"}]
+      responses:
+        "200":
+          description: The bytes that were put.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/slabs/{part}:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/part"}]
+    put:
+      summary: Stores a slab of a coded matrix, once the worker has decoded it and found its entries finite and of that sum.
+      description: "It takes the parameters of matrix/{part} as well. 404 means that the upload no longer has that cut."
+      parameters:
+        - {$ref: "#/components/parameters/sha256"}
+        - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
+        - {name: cut, in: query, required: true, description: The cut's SHA-256., schema: {type: string}}
+        - {name: sum, in: query, required: true, description: "Of its entries, in 64 hexadecimal digits.", schema: {type: string}}
+        - {$ref: "#/components/parameters/run"}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -937,6 +990,7 @@ components:
         precision: {type: string}
         method: {type: string, description: "That it would try first, and that seconds is for. The matrix is taken to compress."}
         input_bytes: {type: integer}
+        coded_share: {type: number, nullable: true, description: "Of their raw bytes, what the coded matrices of this cluster's jobs take. Null if there are none."}
         workers: {type: integer, description: That are live and not draining.}
         fits: {type: boolean, description: Whether the cluster would accept it.}
         fits_densely: {type: boolean, description: "Otherwise it would fail, unless its matrix compresses."}
@@ -1090,6 +1144,8 @@ components:
         whole_part_homes: {type: array, items: {type: integer}, description: "Like `homes`, and better for parts that are sent whole, unless it is empty. A large cluster solves a matrix sooner if fewer workers hold it."}
         room_of_sites: {type: object, additionalProperties: {type: integer}, description: "How many parts a sender with slow links may keep at each site, by naming other homes. It is empty if parts get their second copies at once anyway."}
         takes_parts: {type: boolean, description: "The job is uploading, or is committed and has lost some of its input."}
+        takes_slabs: {type: boolean, description: "A may come coded. False before an upgrade is finished, after pieces, and for a job that was committed with raw parts."}
+        cut_sha256: {type: string, description: "Only if the run's upload, or the committed job, has a cut."}
         job: {$ref: "#/components/schemas/Job"}
         n: {type: integer}
         dtype: {$ref: "#/components/schemas/Dtype"}
@@ -1124,6 +1180,9 @@ components:
           items: {$ref: "#/components/schemas/Digest"}
         run: {$ref: "#/components/schemas/Run"}
         origin: {$ref: "#/components/schemas/Origin"}
+        cut_sha256: {type: string, description: "For a coded matrix. Then matrix_parts are the slabs' sums, and last this digest."}
+        matrix_sum: {type: string, description: "With cut_sha256: the sum of all entries, taken before they were reordered. The slabs' sums must add up to it."}
+        sent_bytes: {type: integer, description: "With cut_sha256: the bytes of A that were sent."}
         assembled: {type: boolean, default: false, description: "matrix_parts are from `assemble`. It lets the run repeat the commit without digests."}
         fingerprint: {type: string, description: "64 hexadecimal digits that stand for the whole matrix. A later commit without digests that gives the same means the job's matrix."}
         matrix_of: {type: string}
@@ -1184,6 +1243,10 @@ components:
           properties:
             stored: {type: boolean, description: "Whether load cases can use it. False until the commit, and once it has been freed, evicted or lost."}
             kept_until_s: {type: number, nullable: true, description: "Unix time: the end of the pin, or without one of the cache. While a job needs the matrix, it stays beyond that."}
+            coded: {type: boolean, description: It is stored in slabs.}
+            raw_bytes: {type: integer, nullable: true, description: "Of its numbers, without its patches. This and the next two are null before the commit, and for a model."}
+            sent_bytes: {type: integer, nullable: true, description: "What its sender sent, as the commit says. Raw parts count with their plain size. Null with matrix_of."}
+            stored_bytes: {type: integer, nullable: true, description: Of one copy on disk.}
             pinned: {type: boolean, description: "Whether `keep` holds it now. If not, it may be evicted sooner, once no job needs it."}
         transpose: {type: boolean}
         conjugate: {type: boolean}
@@ -1254,6 +1317,7 @@ components:
           properties:
             answered: {type: number, nullable: true, description: From its first byte to its end.}
             acknowledged: {type: number, nullable: true, description: From its first byte. It may be after the answer.}
+            after_last_byte: {type: number, nullable: true, description: From the arrival of its commit to its end.}
             upload: {type: number}
             queued: {type: number}
             solve: {type: number}

@@ -59,6 +59,15 @@ std::string upload_summary(const Json& upload) {
                      size_in(upload, "client_bytes_per_s"), time_in(upload, "storing_s"));
 }
 
+// Nothing but the matrix itself can tell how well it is coded.
+std::string coded_summary(const Json& estimate) {
+  if (!estimate.value("coded_share", Json()).is_number()) return "";
+  const double share = number_in(estimate, "coded_share");
+  return fmt::format("like those of earlier jobs here, {:.0f}% of that: {}, which take the line {}",
+                     100 * share, format_bytes(share * number_in(estimate, "input_bytes")),
+                     format_duration(share * number_in(estimate.at("upload"), "sending_s")));
+}
+
 std::string basis_summary(const Json& basis) {
   const Json& calibration = basis.at("rehearsal");
   return fmt::format("{}, and {} recent jobs",
@@ -93,6 +102,7 @@ std::string estimate_report(const Json& estimate) {
          line("disk", fmt::format("{} a worker; {} in all, with {} free", size_in(disk, "bytes_per_worker"),
                                   size_in(disk, "bytes"), size_in(disk, "free_bytes"))) +
          line("upload", upload_summary(estimate.at("upload"))) +
+         line("if it is coded", coded_summary(estimate)) +
          line("queue", fmt::format("{}, with {} jobs running and {} queued", time_in(seconds, "queued"),
                                    number_in(queue, "running"), number_in(queue, "queued"))) +
          line("solve", by_method("solve_s")) + line("first byte to answer", time_in(seconds, "total")) +

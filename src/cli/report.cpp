@@ -126,6 +126,14 @@ std::string answer_report(const Json& job) {
          line("result sha256", text(job, "result_sha256"));
 }
 
+std::string coding_summary(const Json& job) {
+  const Json matrix = job.value("matrix", Json());
+  if (!matrix.is_object() || !matrix.value("coded", false)) return "";
+  const double raw = number_in(matrix, "raw_bytes"), stored = number_in(matrix, "stored_bytes");
+  return fmt::format("{} of numbers in {} ({:.0f}%), without loss", format_bytes(raw), format_bytes(stored),
+                     100 * stored / raw);
+}
+
 std::string recovery_summary(const Json& recovery) {
   return fmt::format("{}: resumed from step {} after {}, losing {} of work", text(recovery, "cause"),
                      text(recovery, "resumed_from_step"), format_duration(number_in(recovery, "recovery_s")),
@@ -208,7 +216,7 @@ std::string job_report(const Json& job) {
       line("stored at",
            fmt::format("{}{}", fmt::join(sites, ", "),
                        sites.empty() || job.value("acknowledged", true) ? "" : " (not acknowledged)")) +
-      line("matrix", matrix_summary(job));
+      line("matrix", matrix_summary(job)) + line("coded", coding_summary(job));
   if (state == "uploading" || state == "running" || state == "paused")
     report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);

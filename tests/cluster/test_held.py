@@ -129,7 +129,8 @@ def test_the_pin_of_a_crashed_program_lapses_and_leaves_a_cache(cluster: Cluster
         program.kill()
     wait_until(lambda: not cluster.status(name)["matrix"]["pinned"], "the pin to lapse", every_s=1)
     assert np.allclose(farsolve.lu_attach(name).solve(np.ones(50)), 1)
-    assert cluster.status(name)["matrix"] == {"stored": True, "pinned": False, "kept_until_s": None}
+    assert cluster.status(name)["matrix"].items() >= {
+        "stored": True, "pinned": False, "kept_until_s": None}.items()
 
 
 def test_the_matrix_of_a_crashed_program_is_freed_once_its_room_is_needed(new_cluster: NewCluster) -> None:

@@ -177,7 +177,7 @@ def test_getrf_pins_a_large_matrix_in_the_cluster_until_the_program_ends(
         assert ours[name][0] == info and np.isnan(ours[name][1]), name
     assert ours["singular"][0] == -2000
     left = [job["matrix"] for job in user.run("list", json=True).json if "/" not in job["id"]]
-    assert left == 3 * [{"stored": True, "pinned": False, "kept_until_s": None}]
+    assert [(a["stored"], a["pinned"], a["kept_until_s"]) for a in left] == 3 * [(True, False, None)]
 
 
 def test_the_stand_in_can_pin_the_matrix_that_it_overwrites(cluster: Cluster) -> None:

@@ -23,12 +23,14 @@ def test_status_says_whether_the_matrix_is_stored_and_until_when(cluster: Cluste
     system = example("random", 100)
     for job, options, days in ("cached", {}, 1), ("pinned", {"keep": "7d"}, 7):
         matrix = user.solve(system, id=job, **options)["matrix"]
-        assert matrix == {"stored": True, "pinned": job == "pinned",
+        assert matrix == {"stored": True, "pinned": job == "pinned", "coded": False,
+                          "raw_bytes": 80_000, "sent_bytes": 80_000, "stored_bytes": 80_000,
                           "kept_until_s": pytest.approx(time.time() + days * DAY_S, abs=300)}
         assert "stored until" in user.run("status", job).stdout
 
     user.solve(system, id="freed", keep="none")
-    assert user.status("freed")["matrix"] == {"stored": False, "pinned": False, "kept_until_s": None}
+    assert user.status("freed")["matrix"].items() >= {
+        "stored": False, "pinned": False, "kept_until_s": None}.items()
     assert "no longer stored" in user.run("status", "freed").stdout
     refusal = user.run("submit", system.b, matrix_of="freed")
     assert refusal.code == 5 and "submit it again with A.npy" in refusal.stderr

@@ -226,7 +226,8 @@ def test_pdgesv_pins_the_matrix_that_it_overwrites_until_the_program_ends(cluste
         job, = (job for job in user.run("list", json=True).json if "/" not in job["id"])
         assert job["matrix"]["pinned"]
         assert program.communicate("\n")[0] == "0 - x\n"
-    assert user.status(job["id"])["matrix"] == {"stored": True, "pinned": False, "kept_until_s": None}
+    assert user.status(job["id"])["matrix"].items() >= {
+        "stored": True, "pinned": False, "kept_until_s": None}.items()
 
 
 def test_scalapacks_failures_leave_a_and_no_x_and_reach_the_callers_of_its_drivers(only_copy: Path) -> None:

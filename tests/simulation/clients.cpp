@@ -14,6 +14,7 @@ namespace {
 constexpr Seconds kRetryPause{0.3};
 constexpr Seconds kLongPoll{3};
 constexpr Index kPartsAtOnce = 16;
+constexpr Index kMostStrips = 24;
 constexpr Index kLastLooks = 2;
 constexpr Index kManyRhs = 30;
 constexpr double kMostEntriesIfCompressible = 0.6;
@@ -42,7 +43,7 @@ std::string private_run_of(const ClientTask& client_task) {
 
 bool is_upload_gone(const Error& refusal) { return refusal.message.starts_with("There is no upload"); }
 
-node::Submission submission_of(const ClientTask& client_task) {
+node::Submission submission_of(const ClientTask& client_task, const CodedMatrix* coded = nullptr) {
   node::Submission submission{.job_id = client_task.id,
                               .shape = shape_of(client_task),
                               .options = client_task.options,
@@ -59,6 +60,8 @@ node::Submission submission_of(const ClientTask& client_task) {
   } else if (client_task.matrix_of.empty()) {
     submission.matrix_parts = client_task.system->part_digests;
   }
+  if (coded) coded->name_in(submission);
+  if (coded || client_task.has_fingerprint) submission.fingerprint = sha256(client_task.system->a.view());
   return submission;
 }
 
@@ -177,21 +180,28 @@ void Clients::run_client_task(const ClientTask& client_task) {
   }
 }
 
-void Clients::open(const ClientTask& client_task, const std::string& run) {
-  insist(client_task.id, [&client_task, run](node::Worker& worker) {
-    return worker.uploads().create(
-        client_task.id, shape_of(client_task), client_task.matrix_of, {}, {},
-        {.rereadable = client_task.stays, .run = run, .model = submission_of(client_task).model});
-  }).value();
+node::UploadPlan Clients::open(const ClientTask& client_task, const std::string& run) {
+  return insist(
+             client_task.id,
+             [&client_task, run](node::Worker& worker) {
+               return worker.uploads().create(
+                   client_task.id, shape_of(client_task), client_task.matrix_of, {}, {},
+                   {.rereadable = client_task.stays, .run = run, .model = submission_of(client_task).model});
+             })
+      .value();
 }
 
 Result<pb::Job> Clients::submit(const ClientTask& client_task) {
   return capture([&] {
     if (const auto job = client_task.in_shares ? commit_shares(client_task) : std::nullopt) return *job;
-    if (!client_task.in_one_request) open(client_task, private_run_of(client_task)), send_parts(client_task);
-    const auto commit = [&client_task, &cluster = cluster_](node::Worker& worker) {
-      const auto job = client_task.in_one_request ? submit_whole(worker, client_task)
-                                                  : worker.uploads().commit(submission_of(client_task));
+    const CodedMatrix* coded = nullptr;
+    if (!client_task.in_one_request)
+      coded = send_cut(client_task, open(client_task, private_run_of(client_task))),
+      send_parts(client_task, coded);
+    const auto commit = [&client_task, coded, &cluster = cluster_](node::Worker& worker) {
+      const auto job = client_task.in_one_request
+                           ? submit_whole(worker, client_task)
+                           : worker.uploads().commit(submission_of(client_task, coded));
       const std::string& name = worker.members().self().name;
       if (job && !job->has_provisional())
         cluster.announce({Event::kind_of(Event::kAcknowledgement), name, name});
@@ -303,7 +313,33 @@ void Clients::leave_to_itself(const ClientTask& client_task) {
   run_client_task(again);
 }
 
-void Clients::send_parts(const ClientTask& client_task) {
+// Null if it sends raw parts. It follows a cut that is there, as a real client does.
+const CodedMatrix* Clients::send_cut(const ClientTask& client_task, const node::UploadPlan& plan) {
+  if (!plan.takes_slabs || (client_task.cut_seed == 0 && !plan.upload.has_coding())) return nullptr;
+  const System& system = *client_task.system;
+  const node::RunOfJob of{client_task.id, {system.n, system.matrix_dtype}, private_run_of(client_task)};
+  const Error again = error(Code::corrupt, "{} must be opened again", client_task.id);
+  codec::Cut cut = CodedMatrix::random_cut(client_task.id, system.n, system.matrix_dtype,
+                                           1 + client_task.cut_seed / 2 % kMostStrips, client_task.cut_seed);
+  if (plan.upload.has_coding() && plan.upload.coding().cut_sha256() != sha256(cut.encode())) {
+    const auto bytes =
+        insist(of.job_id, [of](node::Worker& worker) { return worker.uploads().cut_of(of.job_id, of.run); });
+    // A job that has ended may have lost it. Its own cut has the same sum.
+    if (!bytes && node::takes_parts(plan.job)) throw Failure(again);
+    if (bytes)
+      probe("client.followed_cut"),
+          cut = codec::Cut::decode(bytes->view(), system.n, system.matrix_dtype).value();
+  }
+  const CodedMatrix& coded = scenario_.code(client_task.system, std::move(cut));
+  const auto in_force = insist(of.job_id, [of, &coded](node::Worker& worker) {
+    return worker.uploads().put_cut(of, coded.cut_sha256(), coded.cut_bytes());
+  });
+  if (!in_force && in_force.error().code == Code::conflict) return &coded;
+  if (in_force->cut_sha256 != coded.cut_sha256()) throw Failure(again);
+  return &coded;
+}
+
+void Clients::send_parts(const ClientTask& client_task, const CodedMatrix* coded) {
   const System& system = *client_task.system;
   if (client_task.as_model) {
     const Status sent =
@@ -320,19 +356,24 @@ void Clients::send_parts(const ClientTask& client_task) {
         client_task.id, [part](node::Worker& worker) { return worker.uploads().put_patch_part(part); });
     if (!sent && sent.error().code != Code::conflict) sent.value();
   }
-  const Index matrix_parts =
-      client_task.matrix_of.empty() && !client_task.as_model ? std::ssize(system.part_digests) : 0;
+  const Index matrix_parts = coded ? coded->cut().slabs()
+                             : client_task.matrix_of.empty() && !client_task.as_model
+                                 ? std::ssize(system.part_digests)
+                                 : 0;
   std::vector<std::string> near;
   for (const Machine& machine : scenario_.machines) {
     if (machine.site == client_task.site) near.push_back(machine.name);
   }
   const Status sent = for_each_index(matrix_parts + 1, kPartsAtOnce, [&](Index index) {
     const bool is_rhs = index == matrix_parts;
-    const Buffer bytes = is_rhs ? system.b : system.part(index);
+    const Buffer bytes = is_rhs  ? system.b
+                         : coded ? coded->slab(index, int(rng_.below(2)))
+                                 : system.part(index);
     node::Part part{client_task.id, shape_of(client_task),      is_rhs ? 0 : index, sha256(bytes.view()),
                     bytes,          private_run_of(client_task)};
     if (!near.empty()) part.home = near[index % near.size()];
     insist(client_task.id, [=](node::Worker& worker) {
+      if (coded && !is_rhs) return worker.uploads().put_slab(part, coded->cut_sha256(), coded->sum(index));
       return is_rhs ? worker.uploads().put_rhs_part(part) : worker.uploads().put_matrix_part(part);
     }).value();
   });

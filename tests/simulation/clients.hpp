@@ -44,12 +44,13 @@ class Clients {
   template <class Request>
   auto insist(const std::string& id, Request request);
   void run_client_task(const ClientTask& client_task);
-  void open(const ClientTask& client_task, const std::string& run);
+  node::UploadPlan open(const ClientTask& client_task, const std::string& run);
   Result<pb::Job> submit(const ClientTask& client_task);
   Result<pb::Job> await_acknowledgement(const ClientTask& client_task, pb::Job job);
   void leave_to_itself(const ClientTask& client_task);
   std::optional<pb::Job> commit_shares(const ClientTask& client_task);
-  void send_parts(const ClientTask& client_task);
+  const CodedMatrix* send_cut(const ClientTask& client_task, const node::UploadPlan& plan);
+  void send_parts(const ClientTask& client_task, const CodedMatrix* coded);
   void note_acknowledgement(const ClientTask& client_task, const pb::Job& job);
   void check_refusal(const ClientTask& client_task, const Error& refusal);
   bool fits_what_is_left(const System& system) const;

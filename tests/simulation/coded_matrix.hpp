@@ -1,11 +1,12 @@
 #pragma once
 
+#include <list>
 #include <numeric>
 #include <random>
 
 #include "codec/encoder.hpp"
 #include "codec/slabs/slab.hpp"
-#include "node/ingest/uploads.hpp"
+#include "node/saving/submission.hpp"
 
 namespace farsolve::simulation {
 
@@ -46,6 +47,7 @@ class CodedMatrix {
   const codec::Cut& cut() const { return cut_; }
   Buffer cut_bytes() const { return Buffer::copy_of(cut_.encode()); }
   const Digest& cut_sha256() const { return coding_.cut_sha256(); }
+  const std::vector<Digest>& parts() const { return parts_; }
   const Digest& sum(Index slab) const { return parts_[slab]; }
 
   // Each `form` gives other bytes, of another size.
@@ -85,5 +87,10 @@ class CodedMatrix {
   pb::Coding coding_;
   std::vector<Digest> parts_;
 };
+
+// The user's number of the row or column that is stored there. Those that patches append keep theirs.
+inline Index member_at(const codec::Order& order, Index position) {
+  return position < order.size() ? order.members()[position] : position;
+}
 
 }  // namespace farsolve::simulation

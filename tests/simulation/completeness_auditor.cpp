@@ -3,6 +3,7 @@
 #include "core/api/parts.hpp"
 #include "job/passes/broadcast.hpp"
 #include "job/protocol/attempt_failure.hpp"
+#include "matrix/sources/division.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -24,9 +25,14 @@ bool is_verdict_on_zero_pivot(const pb::Attempt& attempt) {
 
 }  // namespace
 
-void CompletenessAuditor::on_record(const pb::Job& job) {
+Index count_parts_of_passes(const pb::Job& job, const codec::Cut* cut) {
+  return cut ? matrix::Division(cut->rows()).grown_to(job.n()).groups()
+             : MatrixParts{job.n(), job.matrix().dtype()}.count();
+}
+
+void CompletenessAuditor::on_record(const pb::Job& job, const codec::Cut* cut) {
   const pb::Job before = std::exchange(jobs_[job.id()], job);
-  if (job.state() == pb::RUNNING) parts_[job.epoch()] = MatrixParts{job.n(), job.matrix().dtype()}.count();
+  if (job.state() == pb::RUNNING) parts_[job.epoch()] = count_parts_of_passes(job, cut);
   const int last = before.attempts_size() - 1;
   if (last < 0 || last >= job.attempts_size() || before.attempts(last).outcome() != "running") return;
   const std::string& outcome = job.attempts(last).outcome();

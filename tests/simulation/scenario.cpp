@@ -630,7 +630,32 @@ const System& Scenario::system_with_entries_of(const pb::Job& job) const {
   return *std::ranges::find(client_tasks, job.id(), &ClientTask::id)->system;
 }
 
+const CodedMatrix& Scenario::code(const std::shared_ptr<const System>& system, codec::Cut cut) const {
+  for (const auto& [of, coded] : codings) {
+    if (of == system && coded.cut().encode() == cut.encode()) return coded;
+  }
+  return codings.emplace_back(system, CodedMatrix(system->a, std::move(cut))).second;
+}
+
+static const auto& coding_of(const Scenario& scenario, const pb::Job& job) {
+  const auto found = std::ranges::find(
+      scenario.codings, job.matrix().manifest().digests(0),
+      [&](const auto& one) { return node::manifest_of(job.id(), one.second.parts()).digests(0); });
+  require(found != scenario.codings.end(), "a job's slabs are some client's");
+  return *found;
+}
+
+const codec::Cut* Scenario::cut_of(const pb::Job& job) const {
+  return job.matrix().has_coding() ? &coding_of(*this, job).second.cut() : nullptr;
+}
+
+const std::vector<Digest>& Scenario::contents_of_parts(const pb::Job& job) const {
+  return job.matrix().has_coding() ? coding_of(*this, job).second.parts()
+                                   : system_with_matrix_of(job).part_digests;
+}
+
 const System& Scenario::system_with_matrix_of(const pb::Job& job) const {
+  if (job.matrix().has_coding()) return *coding_of(*this, job).first;
   const auto owner = std::ranges::find_if(client_tasks, [&](const ClientTask& client_task) {
     if (job.matrix().has_computed())
       return client_task.model().model.file().digests(0) == job.matrix().computed().file().digests(0);
@@ -659,6 +684,19 @@ Scenario Scenario::draw_bad_links(Seed seed, Index workers) {
   Scenario scenario = std::array{draw, draw_low_rank, draw_deferred_parity}[seed % 3](seed, workers);
   scenario.fault_level = FaultLevel::storm;
   scenario.conditions.routed = true;
+  return scenario;
+}
+
+Scenario Scenario::draw_coded(Seed seed, Index workers) {
+  constexpr std::array kWorlds{
+      draw,        draw_one_copy, draw_patches, draw_deferred_parity, draw_transposed,
+      draw_rivals, draw_low_rank, draw_shares,  draw_directed_fault,  draw_reshaping};
+  Scenario scenario = kWorlds[seed % kWorlds.size()](seed, workers);
+  Random rng(17 * seed);
+  for (ClientTask& client_task : scenario.client_tasks) {
+    client_task.cut_seed = rng.happens(0.85) ? rng.seed() | 1 : 0;
+    client_task.has_fingerprint = true;
+  }
   return scenario;
 }
 

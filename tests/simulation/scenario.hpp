@@ -7,6 +7,7 @@
 #include "core/config.hpp"
 #include "farsolve/job.pb.h"
 #include "tests/models/tabulated.hpp"
+#include "tests/simulation/coded_matrix.hpp"
 #include "tests/simulation/system.hpp"
 #include "tests/world/conditions.hpp"
 
@@ -57,6 +58,8 @@ struct ClientTask {
   bool as_model = false;
   PatchIndices patch = {};  // that makes its matrix of matrix_of's
   bool in_one_request = false;
+  Seed cut_seed = 0;             // unless it is zero, the client would rather send slabs
+  bool has_fingerprint = false;  // also when it sends raw parts
 };
 
 enum class FaultLevel {
@@ -123,7 +126,15 @@ struct Scenario {
   static Scenario draw_damaged_voters(Seed seed, Index workers = 0);
   // A storm in which etcd goes back in time.
   static Scenario draw_rewound_voters(Seed seed, Index workers = 0);
+  // One of the others, in which most matrices come in slabs.
+  static Scenario draw_coded(Seed seed, Index workers = 0);
   std::string describe() const;
+  // The scenario remembers it, to know it in a job.
+  const CodedMatrix& code(const std::shared_ptr<const System>& system, codec::Cut cut) const;
+  // Null unless the job has been committed with a coded matrix.
+  const codec::Cut* cut_of(const pb::Job& job) const;
+  // Of the parts in which a job's matrix is stored, without its patches.
+  const std::vector<Digest>& contents_of_parts(const pb::Job& job) const;
   const System& system_with_matrix_of(const pb::Job& job) const;
   // Which differs from that if the matrix is patched.
   const System& system_with_entries_of(const pb::Job& job) const;
@@ -160,6 +171,7 @@ struct Scenario {
   bool twins_differ = false;          // see Faults::make_twins_differ
   bool drains_many = false;           // see Faults::drain_many
   Index newcomers = 0;                // the last of the machines; see Faults::grow
+  mutable std::list<std::pair<std::shared_ptr<const System>, CodedMatrix>> codings = {};
 };
 
 }  // namespace farsolve::simulation

@@ -407,6 +407,17 @@ TEST(Simulation, KeepsEveryPromiseWhileDisksReturnErrors) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 
+TEST(Simulation, KeepsEveryPromiseWithCodedMatrices) {
+  constexpr Seed kSeeds = 80;
+  Campaign campaign = chosen_campaign(kSeeds);
+  campaign.draw = Scenario::draw_coded;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kSeeds || campaign.workers != 0) return;
+  for (const char* path : {"node.slab_stored", "node.input_sent_again", "client.followed_cut"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
 TEST(Simulation, KeepsEveryPromiseOnBadLinks) {
   Campaign campaign = chosen_campaign(kBadLinkSeeds);
   campaign.draw = Scenario::draw_bad_links;

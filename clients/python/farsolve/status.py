@@ -60,6 +60,8 @@ class MatrixStatus:
     stored: bool = False
     kept_until_s: float | None = None
     pinned: bool = False  # by some job's `keep`
+    sent_bytes: int | None = field(default=None, compare=False)
+    stored_bytes: int | None = field(default=None, compare=False)  # of one copy
 
     def __str__(self) -> str:
         if not self.stored:

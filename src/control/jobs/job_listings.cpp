@@ -26,6 +26,11 @@ Result<std::vector<std::string>> names_in(KeyValue& etcd, const Folder& folder) 
   });
 }
 
+Bytes stored_size_of_shared(const pb::Claim& claim) {
+  return claim.shared_coded_size() > 0 ? std::min(claim.shared_coded_size(), claim.shared_size())
+                                       : claim.shared_size();
+}
+
 }  // namespace
 
 Outcome JobTable::read(const std::vector<Read>& reads, Freshness freshness) {
@@ -108,7 +113,7 @@ Result<DiskDemand> JobTable::disk_demand(Freshness freshness) {
       const auto summary = decode<pb::JobSummary>(entry);
       if (summary.has_claim() &&
           Seconds(this_runtime().confirmed_time_s() - summary.outline().timing().ended_at_s()) < kLongestOwed)
-        disk_demand.owed_parity[summary.claim().shared_bucket()] = summary.claim().shared_size();
+        disk_demand.owed_parity[summary.claim().shared_bucket()] = stored_size_of_shared(summary.claim());
     }
     return disk_demand;
   });

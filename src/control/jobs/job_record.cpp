@@ -87,6 +87,7 @@ std::string owed_parity_of(const pb::Job& job) {
   pb::JobSummary summary;
   summary.mutable_claim()->set_shared_bucket(job.matrix().bucket());
   summary.mutable_claim()->set_shared_size(job.claim().matrix_size() + job.claim().shared_size());
+  summary.mutable_claim()->set_shared_coded_size(job.matrix().coding().stored_bytes());
   summary.mutable_outline()->mutable_timing()->set_ended_at_s(job.timing().ended_at_s());
   return encode(summary);
 }

@@ -22,8 +22,10 @@ Index held_step(const std::string& job_id);
 //   root        the rounds have ended, and no worker has the root's tiles yet
 //   refining    before each product with A
 //   second-pass the job counts two products with A or more, and the latest has not begun
-//   reading     the other workers have multiplied their rows, and not yet replied. One of them writes its
-//   name storing     x is verified, and on no disk publishing  x is stored, and is not yet the job's result
+//   reading     the other workers have multiplied their rows, and not yet replied. One writes its name
+//   storing     x is verified, and on no disk
+//   publishing  x is stored, and is not yet the job's result
+//   last-slab   not a coordinator's: the slab with the highest number has come to a worker, and is not stored
 void wait_while_held(const std::string& job_id, std::string_view point, const std::string& worker);
 
 }  // namespace farsolve::job

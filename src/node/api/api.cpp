@@ -115,7 +115,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"PUT", "/v1/jobs/{id}/matrix/{part}", &Api::put_part},
     {"PUT", "/v1/jobs/{id}/cut", &Api::put_cut},
     {"GET", "/v1/jobs/{id}/cut", &Api::cut},
-    {"PUT", "/v1/jobs/{id}/slabs/{slab}", &Api::put_part},
+    {"PUT", "/v1/jobs/{id}/slabs/{part}", &Api::put_part},
     {"PUT", "/v1/jobs/{id}/rhs/{part}", &Api::put_part},
     {"PUT", "/v1/jobs/{id}/patch/{part}", &Api::put_part},
     {"PUT", "/v1/jobs/{id}/model/{part}", &Api::put_model_part},

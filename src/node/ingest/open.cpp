@@ -75,6 +75,7 @@ pb::Claim claim_for(const pb::Job& fresh) {
   claim.set_rhs_size(shape.rhs_size());
   claim.set_patch_size(shape.patch().total_size());
   claim.set_shared_bucket(fresh.matrix().bucket());
+  claim.set_shared_coded_size(fresh.matrix().coding().stored_bytes());
   fresh.matrix().bucket().empty() ? claim.set_matrix_size(shape.matrix_size())
                                   : claim.set_shared_size(shape.stored_size());
   return claim;
@@ -109,17 +110,14 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
   pb::Claim& claim = *job.mutable_claim();
   const Bytes charged = control::charge_of(job).stored_bytes();
   if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
-  if (fresh.claim().matrix_size() > claim.matrix_size()) {
-    if (claim.state() != pb::Claim::WAITING) claim.set_outgrown_at_s(this_runtime().cluster_time_s());
-    if (!has_given_way(claim)) claim.clear_stalled_at_s();  // to wait for more is not to give way
-    claim.set_state(pb::Claim::WAITING);
-  }
+  if (fresh.claim().matrix_size() > claim.matrix_size()) ask_for_more_room(claim);
   claim.set_matrix_size(fresh.claim().matrix_size());
   claim.set_matrix_dtype(fresh.claim().matrix_dtype());
   claim.set_rhs_size(fresh.claim().rhs_size());
   claim.set_patch_size(fresh.claim().patch_size());
   claim.set_shared_bucket(fresh.claim().shared_bucket());
   claim.set_shared_size(fresh.claim().shared_size());
+  claim.set_shared_coded_size(fresh.claim().shared_coded_size());
 }
 
 }  // namespace

@@ -66,12 +66,14 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   sealed.clear_workers();
   sealed.clear_homes();
   sealed.clear_coding();
+  sealed.set_used_at_s(submission.arrived_at_s);
   job.set_state(pb::QUEUED);
   job.clear_reason();
   job.clear_progress();
   job.set_assembled(submission.assembled);
   job.mutable_claim()->set_matrix_size(
       submission.matrix_of.empty() && !submission.model ? submission.shape.matrix_size() : 0);
+  job.mutable_claim()->set_coded_size(submission.coding ? input.matrix.coding().stored_bytes() : 0);
   job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
   if (!submission.shape.has_patch()) job.mutable_claim()->clear_patch_size();
   job.mutable_claim()->clear_earlier_size();
@@ -328,6 +330,7 @@ std::vector<Digest> Uploads::parts_sent_again(const pb::Job& job, const std::str
 pb::Job Uploads::seal_any(pb::Job job, Submission submission, bool just_opened) {
   const std::string& id = submission.job_id;
   const pb::Upload upload = upload_for(job, submission.run).value();
+  submission.arrived_at_s = this_runtime().cluster_time_s();
   submission.label = submission.label.value_or(upload.label());
   submission.group = submission.group.value_or(upload.group());
   const bool had_readers = control::has_any_reader(job);
@@ -357,6 +360,14 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   const pb::Upload upload = upload_for(open_job, submission.run).value();
   submission.upload = upload.number();
   if (submission.coding) complete_coding(submission, upload);
+  // Its job has given back room that raw parts need. It asks again.
+  if (!submission.coding && upload.coding().stored_bytes() > 0) {
+    update_if_open(id, upload.number(), [&](pb::Job& job) {
+      change_upload(job, upload.number(),
+                    [](pb::Upload& same) { same.mutable_coding()->clear_stored_bytes(); });
+    });
+    throw Failure(begun_again(id));
+  }
   Shape shape = submission.shape;
   if (shares) shape.matrix_dtype = open_job.matrix().dtype();
   check_shape(shape).value();

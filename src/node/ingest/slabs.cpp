@@ -7,6 +7,7 @@
 #include "core/api/job_id.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
+#include "job/protocol/hold_points.hpp"
 #include "matrix/manifest/cuts.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 #include "node/ingest/upload_class.hpp"
@@ -29,9 +30,14 @@ void check_count_of_slabs(const codec::Cut& cut) {
                       cut.slabs(), cut.n(), most));
 }
 
-// Whoever knows the cut can forge a slab's Sum. So only its owner may make good what a matrix has lost.
-void check_may_send_again(const pb::Job& job) {
-  if (job.state() == pb::UPLOADING || owner_of(control::matrix_id_of(job)) == owner_of(job.id())) return;
+// Whoever knows the cut can forge a slab's Sum. So only its owner may make good what a matrix has lost. The
+// cut also names the job that brought it, and users do not learn each other's ids.
+bool has_own_matrix(const pb::Job& job) {
+  return job.state() == pb::UPLOADING || owner_of(control::matrix_id_of(job)) == owner_of(job.id());
+}
+
+void check_has_own_matrix(const pb::Job& job) {
+  if (has_own_matrix(job)) return;
   throw Failure(error(Code::conflict, "job {} has another user's matrix, and takes no slabs", job.id()));
 }
 
@@ -41,10 +47,21 @@ std::vector<Index> homes_of_strips(const Directory& directory, const std::string
   return deal_to_team(directory.workers(), in_strips(bucket, upload.coding().strips(), raw_size), settings);
 }
 
+// Giving room back takes a call to every worker and a write of the job. So it is done after a few slabs, and
+// only for a share of the disks that matters.
+bool is_milestone(const codec::Cut& cut, Index slab, const std::vector<Member>& workers) {
+  constexpr Index kMostMilestones = 16, kDisksPerLeastStep = 256;
+  Bytes disks = 0;
+  for (const Member& worker : workers) disks += worker.disk_total;
+  const Bytes size = cut.n() * cut.n() * entry_bytes(cut.dtype());
+  const Index milestones = std::min(kMostMilestones, size / std::max<Bytes>(1, disks / kDisksPerLeastStep));
+  return milestones > 1 && (slab + 1) % ceil_div(cut.slabs(), milestones) == 0;
+}
+
 }  // namespace
 
 bool Uploads::takes_slabs(const pb::Job& job, const pb::Upload& upload) const {
-  if (job.state() != pb::UPLOADING) return upload.has_coding();
+  if (job.state() != pb::UPLOADING) return upload.has_coding() && has_own_matrix(job);
   return members_.may_write(Feature::coded_matrices) && !job.sent_in_pieces();
 }
 
@@ -55,6 +72,7 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
     if (digests_.digest_of(bytes) != digest)
       throw Failure(error(Code::corrupt, "the cut does not have the digest given; send it again"));
     Admitted to = admit(of.job_id, of.run, parts.n, parts.dtype, of.asked_at, of.may_leave);
+    check_has_own_matrix(to.job);
     if (to.job.state() != pb::UPLOADING && !to.listed.has_coding())
       throw Failure(error(Code::conflict, "job {} has its matrix in raw parts", of.job_id));
     if (!to.listed.has_coding() && !members_.may_write(Feature::coded_matrices))
@@ -65,7 +83,6 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
 
     // It is stored before it is named, and with parity, since no slab can be read without it.
     if (!to.listed.has_coding() || to.listed.coding().cut_sha256() == digest) {
-      check_may_send_again(to.job);
       const Index index = matrix::count_slabs(learned->coding);
       store_part(to, {.job_id = of.job_id, .index = index, .digest = digest, .bytes = bytes}, "cut", {});
     }
@@ -79,8 +96,12 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
       if (!to.listed.has_coding()) throw Failure(begun_again(of.job_id));
       if (to.listed.coding().cut_sha256() == digest) cut_relay_.announce(bytes, parts.n, parts.dtype);
     }
-    return CutPlan{to.listed.coding().cut_sha256(), takers(members_),
-                   homes_of_strips(members_, to.bucket("matrix"), to.listed, settings_)};
+    CutPlan plan{to.listed.coding().cut_sha256(), takers(members_),
+                 homes_of_strips(members_, to.bucket("matrix"), to.listed, settings_)};
+    if (has_one_copy(to.job, to.listed))
+      plan.room_of_sites = room_of_sites(plan.homes, plan.endpoints, parts);
+    for (auto& [site, room] : plan.room_of_sites) room = room * to.listed.coding().strips() / parts.count();
+    return plan;
   });
 }
 
@@ -89,6 +110,7 @@ Result<Buffer> Uploads::cut_of(const std::string& id, const std::string& run) {
     members_.quorum().check().value();
     const pb::Job job = table_.get(id).value();
     refuse_if_spent(job);
+    check_has_own_matrix(job);
     const Admitted in(job, upload_for(job, run)->number());
     if (!in.listed.has_coding())
       throw Failure(error(Code::not_found, "The upload of job {} has no cut.", id));
@@ -107,11 +129,26 @@ Error Uploads::without_cut(const Admitted& in, const Error& problem) {
   return error(Code::not_found, "The cut of job {} is lost.", in.job.id());
 }
 
+// The upload goes on claiming raw room for the slabs that no worker reports.
+void Uploads::give_back_room(const Admitted& to, const codec::Cut& cut) {
+  const std::map<Index, Bytes> arrived = ask_arrivals(rpc_, members_, to.upload).slab_sizes;
+  Bytes size = to.listed.coding().cut_size();
+  for (Index slab = 0; slab < cut.slabs(); ++slab)
+    size += arrived.contains(slab) ? arrived.at(slab) : cut.raw_size(slab);
+  const auto lessen = [&](pb::Upload& upload) {
+    const Bytes claimed = upload.coding().stored_bytes();
+    if (claimed == 0 || size < claimed) upload.mutable_coding()->set_stored_bytes(size);
+  };
+  update_if_open(to.job.id(), to.upload.number,
+                 [&](pb::Job& job) { change_upload(job, to.upload.number, lessen); });
+  probe("node.room_given_back");
+}
+
 Uploads::Admitted Uploads::admit_slab(const Part& slab, const Digest& cut) {
   const MatrixParts parts = slab.shape.parts();
   Admitted to = admit(slab.job_id, slab.run, parts.n, parts.dtype, slab.asked_at, slab.may_leave,
                       [&](const pb::Upload& upload) { return upload.coding().cut_sha256() == cut; });
-  check_may_send_again(to.job);
+  check_has_own_matrix(to.job);
   if (to.listed.has_coding() && to.listed.coding().cut_sha256() == cut) return to;
   if (to.job.state() != pb::UPLOADING)
     throw Failure(error(Code::conflict, "job {} has its matrix in other parts", slab.job_id));
@@ -133,6 +170,7 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     const std::shared_ptr<const codec::Cut>& cut = read.value();
     check_index(slab.index, cut->slabs());
     const InClass in_class(class_of_upload(to.upload.parts, to.job));
+    if (slab.index == cut->slabs() - 1) job::wait_while_held(slab.job_id, "last-slab", members_.self().name);
     check_bytes(slab, "A");
 
     const std::vector<Member> workers = takers(members_);
@@ -154,6 +192,8 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     if (is_at_home && redundancy != store::Redundancy::full)
       warmer_.note_part({bucket, slab.index, slab.digest}, matrix_size / std::ssize(workers));
     meter_.note_part(slab.job_id, cut->raw_size(slab.index));
+    if (to.job.state() == pb::UPLOADING && is_milestone(*cut, slab.index, workers))
+      scope_.spawn([this, to, cut] { std::ignore = capture([&] { give_back_room(to, *cut); }); });
     if (parity_deferred) *parity_deferred = redundancy != store::Redundancy::full;
   });
 }

@@ -7,12 +7,14 @@
 #include "control/jobs/flushed_rows.hpp"
 #include "control/jobs/readers.hpp"
 #include "control/jobs/retention.hpp"
+#include "core/api/claim.hpp"
 #include "core/api/run.hpp"
 #include "core/digest.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
 #include "core/validation.hpp"
 #include "node/jobs/shape.hpp"
+#include "store/space/sizes.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -57,7 +59,11 @@ void keep_job_in_step(pb::Job& job) {
   job.set_group(last.group());
   control::turn_to(job, subject_of(last));
   const std::vector<std::string> buckets = buckets_in_room_of(job, last.run());
-  job.mutable_claim()->mutable_buckets()->Assign(buckets.begin(), buckets.end());
+  pb::Claim& claim = *job.mutable_claim();
+  claim.mutable_buckets()->Assign(buckets.begin(), buckets.end());
+  const store::StoredBytes held = store::stored_size(claim);
+  claim.set_coded_size(last.coding().stored_bytes());
+  if (store::stored_size(claim) > held && holds_room(claim)) ask_for_more_room(claim);
   check_invariants(job);
 }
 
@@ -161,6 +167,12 @@ void set_origin(pb::Upload& upload, const Origin& origin) {
   } else if (!upload.origin().starts_with(kOfRows)) {
     upload.clear_origin();
   }
+}
+
+void ask_for_more_room(pb::Claim& claim) {
+  if (claim.state() != pb::Claim::WAITING) claim.set_outgrown_at_s(this_runtime().cluster_time_s());
+  if (!has_given_way(claim)) claim.clear_stalled_at_s();  // to wait for more is not to give way
+  claim.set_state(pb::Claim::WAITING);
 }
 
 void open_upload(pb::Job& job, const std::string& run, const MatrixParts& parts, bool rereadable,

@@ -16,6 +16,7 @@
 //   2. No number is used twice under an id, and an upload never changes its run or its shape.
 //   3. A committed job has only the upload that its commit has sealed. One of data format 2 has none.
 //   4. The job's label, group and readers are those of its last upload, and so in the end the sealed one's.
+//   5. So is the room that it claims for a coded matrix. To claim more, it goes back into the line.
 //
 // Every change below checks these. The store drops what belongs to no upload that the job lists.
 //
@@ -54,6 +55,9 @@ struct Origin {
 void set_origin(pb::Upload& upload, const Origin& origin);
 
 // The rest is for jobs that are uploading.
+
+// It gives up what it holds, and goes back into the line.
+void ask_for_more_room(pb::Claim& claim);
 
 using UploadChange = std::function<void(pb::Upload&)>;
 

@@ -46,6 +46,7 @@ struct CutPlan {
   Digest cut_sha256;  // of the cut that is in force, which may be another sender's
   std::vector<Member> endpoints;
   std::vector<Index> homes;
+  std::map<std::string, Index> room_of_sites = {};  // in strips: see UploadPlan
 };
 
 // What a client says of itself when it opens an upload.
@@ -246,6 +247,7 @@ class Uploads {
 
   bool takes_slabs(const pb::Job& job, const pb::Upload& upload) const;
   Admitted admit_slab(const Part& slab, const Digest& cut);
+  void give_back_room(const Admitted& to, const codec::Cut& cut);
   Error without_cut(const Admitted& in, const Error& problem);
 
   std::vector<Index> missing_model_parts(const pb::Job& job);

@@ -31,6 +31,11 @@ Shape shape_of(const pb::Job& job) {
           job.patch().cols()};
 }
 
+Bytes stored_size_of(const pb::Job& job) {
+  const store::DenseBytes raw(shape_of(job).stored_size());
+  return store::matrix_on_disk(raw, job.matrix().coding().stored_bytes()).bytes;
+}
+
 void set_shape(pb::Job& job, const Shape& shape) {
   job.set_n(shape.n);
   job.set_rhs_count(shape.rhs_count);

@@ -30,6 +30,8 @@ struct Shape {
 };
 
 Shape shape_of(const pb::Job& job);
+// Of one copy of its matrix, which may be coded.
+Bytes stored_size_of(const pb::Job& job);
 // All of it but the dtype of the matrix.
 void set_shape(pb::Job& job, const Shape& shape);
 

@@ -114,7 +114,7 @@ bool ProvisionalClaims::disks_are_full(const pb::Job& job) {
 void ProvisionalClaims::make_way(const pb::Job& job, Instant short_since) {
   if (stands_aside(job)) return;
   store_.make_room(
-      store_.bytes_per_worker(store::stored_size(job.claim()).bytes + job.claim().shared_size()));
+      store_.bytes_per_worker((store::stored_size(job.claim()) + store::shared_size(job.claim())).bytes));
   const Semaphore::Permit so_that_no_grant_comes_between = granting_.acquire();
   if (now() - std::max(short_since, room_moved_at_.value_or(short_since)) < kTimeToEvict) return;
   room_moved_at_ = now();

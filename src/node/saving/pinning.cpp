@@ -117,7 +117,7 @@ class Pinning : PinServices {
     pb::Claim pin;
     pin.set_pins(true);
     pin.set_shared_bucket(job_.matrix().bucket());
-    pin.set_shared_size(shape_of(job_).stored_size());
+    pin.set_shared_size(stored_size_of(job_));
     const auto shortage = ledger.shortage(pin, store.room(ledger.buckets(pin)));
     if (!shortage) return;
     store.make_room(*shortage);
@@ -150,7 +150,7 @@ class Pinning : PinServices {
     make_room();
   }
 
-  void make_room() { store.make_room(store.bytes_per_worker(shape_of(job_).stored_size())); }
+  void make_room() { store.make_room(store.bytes_per_worker(stored_size_of(job_))); }
 
   void have_reconsidered() {
     store.reconsider(job_.matrix().bucket());

@@ -38,6 +38,7 @@ struct Submission {
   // Then matrix_parts are its slabs' sums and its cut's SHA-256. The commit fills in the cut's shape and
   // size.
   std::optional<pb::Coding> coding = {};
+  double arrived_at_s = 0;  // which the commit fills in
 };
 
 // Whether it agrees with itself.

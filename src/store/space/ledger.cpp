@@ -206,9 +206,9 @@ std::vector<pb::Claim> Ledger::others() const {
 // Their sizes by bucket, so that each counts once however many uploads share it.
 std::map<std::string, Bytes> Ledger::shared_matrices(const pb::Claim& own) const {
   std::map<std::string, Bytes> sizes = line.owed_parity;
-  sizes[own.shared_bucket()] = own.shared_size();
+  sizes[own.shared_bucket()] = shared_size(own).bytes;
   for (const OpenClaim& upload : line.uploads())
-    sizes[upload.claim.shared_bucket()] = upload.claim.shared_size();
+    sizes[upload.claim.shared_bucket()] = shared_size(upload.claim).bytes;
   sizes.erase("");
   return sizes;
 }
@@ -239,7 +239,7 @@ Bytes Ledger::parity_to_come(const pb::Claim& own, bool with_reserve) const {
   count(own);
   for (const OpenClaim& upload : line.uploads()) count(upload.claim);
   for (const pb::Claim& claim : line.committed) {
-    if (claim.parity_deferred()) count(claim), granted += StoredBytes(claim.shared_size());
+    if (claim.parity_deferred()) count(claim), granted += shared_size(claim);
   }
   return disks.count() * disks.parity_on_each(granted + (with_reserve ? largest_deferred : StoredBytes()));
 }

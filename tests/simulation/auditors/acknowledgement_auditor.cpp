@@ -38,7 +38,7 @@ void AcknowledgementAuditor::watch_copies() {
 
 void AcknowledgementAuditor::note_copies(const pb::Job& job) {
   if (job.n() == 0) return;
-  const std::vector<Digest>& digests = scenario_.system_with_matrix_of(job).part_digests;
+  const std::vector<Digest>& digests = scenario_.contents_of_parts(job);
   for (Index part = 0; part < std::ssize(digests); ++part) {
     std::set<std::string>& sites = sites_[job.id()][part];
     for (const world::Node* machine : cluster_.workers()) {
@@ -58,7 +58,8 @@ void AcknowledgementAuditor::check(const pb::Job& job) const {
              holders, block, bucket);
     }
   };
-  const Index parts = MatrixParts{root_order(job), job.matrix().dtype()}.count();
+  const Index parts = job.matrix().has_coding() ? std::ssize(scenario_.contents_of_parts(job))
+                                                : MatrixParts{root_order(job), job.matrix().dtype()}.count();
   for (const pb::MatrixPatch& patch : job.matrix().patched().patches()) {
     if (job.has_patch() || !control::has_ended(job.state()))
       expect_parity(patch_bucket(job.matrix(), patch.number()),

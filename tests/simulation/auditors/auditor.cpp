@@ -61,13 +61,14 @@ void Auditor::on_write(const Address& writer, const control::Entry& entry) {
     completeness_.forget_job_table();
   }
   check_change(writer, std::exchange(jobs_[job.id()], job), job);
-  passes_.on_record(job);
-  completeness_.on_record(job);
+  passes_.on_record(job, scenario_.cut_of(job));
+  completeness_.on_record(job, scenario_.cut_of(job));
   if (job.state() == pb::RUNNING && job.allocation_size() == 1 && job.allocation(0) == job.coordinator())
-    lone_systems_[{job.coordinator(), job::matrix_key(job)}] = &scenario_.system_with_matrix_of(job);
+    lone_systems_[{job.coordinator(), job::matrix_key(job)}] = {&scenario_.system_with_matrix_of(job),
+                                                                scenario_.cut_of(job)};
   if (job.state() != pb::RUNNING || job.attempts().empty()) return;
   if (const pb::Attempt& attempt = *job.attempts().rbegin(); !attempt.has_borrowed())
-    systems_[attempt.factors()] = &scenario_.system_with_entries_of(job);
+    systems_[attempt.factors()] = {&scenario_.system_with_entries_of(job), scenario_.cut_of(job)};
   check_checkpoint(job);
 }
 
@@ -103,7 +104,7 @@ void Auditor::check_checkpoint(const pb::Job& job) {
   const auto entries = cluster_.etcd().entries(control::KeyRange::under(control::log_prefix(job.id())));
   expect(!entries.empty(), "{} has an attempt and no log", job.id());
   if (const pb::Attempt& attempt = *job.attempts().rbegin(); attempt.method() == pb::LOW_RANK)
-    return low_rank_.on_record(job, *systems_.at(attempt.factors()), entries);
+    return low_rank_.on_record(job, *systems_.at(attempt.factors()).system, entries);
   const auto layout = decode<wire::Layout>(entries[0]);
   History winners;
   for (const control::Entry& entry : std::span(entries).subspan(1)) {
@@ -207,14 +208,17 @@ Replay<E>& Auditor::input_of(const job::Factors& factors) {
   auto& replays = std::get<Replays<E>>(replays_);
   if (const auto known = replays.find(id); known != replays.end()) return known->second;
   expect(systems_.contains(id), "a worker has tiles of an attempt that is in no job's record");
-  const System& system = *systems_.at(id);
+  const System& system = *systems_.at(id).system;
+  const codec::Cut* const cut = systems_.at(id).cut;
   const numeric::RowBlock<E> rows{system.a.as<const E>().data(), system.n, system.n};
   const numeric::Matrix<E> input(system.n, system.n);
   const auto scales = special_scales(factors.attempt, rows);
   const auto scaled = scales ? numeric::scaled_matrix<E>(scales->of_stored, rows)
                              : numeric::Matrix<E>(system.scaled, system.n, system.n);
   const std::vector<Index> order = job::column_order(factors.attempt, system.n);
-  for (Index j = 0; j < system.n; ++j) std::copy_n(scaled.column(order[j]), system.n, input.column(j));
+  for (Index j = 0; j < system.n; ++j) {
+    for (Index i = 0; i < system.n; ++i) input(i, j) = scaled(cut ? member_at(cut->rows(), i) : i, order[j]);
+  }
   const double roundoff = factors.attempt.precision() == pb::FP32 ? std::numeric_limits<float>::epsilon()
                                                                   : std::numeric_limits<double>::epsilon();
   return replays.try_emplace(id, input, roundoff / 2).first->second;

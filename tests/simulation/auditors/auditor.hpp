@@ -54,8 +54,12 @@ class Auditor {
   std::map<std::string, pb::Job> jobs_;
   std::map<std::pair<std::string, FactorsId>, History> checkpoints_;  // by job and attempt
   std::map<std::pair<Epoch, FactorsId>, History> histories_;
-  std::map<FactorsId, const System*> systems_;
-  std::map<std::pair<std::string, std::string>, const System*> lone_systems_;  // by worker and matrix
+  struct Factored {
+    const System* system;
+    const codec::Cut* cut;  // a dense attempt numbers its rows as they are stored
+  };
+  std::map<FactorsId, Factored> systems_;
+  std::map<std::pair<std::string, std::string>, Factored> lone_systems_;  // by worker and matrix
   std::tuple<Replays<double>, Replays<numeric::Complex>> replays_;
   std::map<std::pair<std::string, FactorsId>, std::map<lu::TileId, TileVersion>> judged_;  // by worker
 };

@@ -87,7 +87,7 @@ FaultBudget::Nodes LossAuditor::sound_workers_near(const world::Node& observer) 
 }
 
 bool LossAuditor::lacks_a_part(const pb::Job& job, const FaultBudget::Nodes& workers) const {
-  const std::vector<Digest>& digests = scenario_.system_with_matrix_of(job).part_digests;
+  const std::vector<Digest>& digests = scenario_.contents_of_parts(job);
   return std::ranges::any_of(std::views::iota(Index(0), std::ssize(digests)), [&](Index part) {
     return std::ranges::none_of(workers, [&](const world::Node* worker) {
       return cluster_.process(*worker)

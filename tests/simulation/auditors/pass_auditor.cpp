@@ -9,6 +9,7 @@
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 #include "numeric/system/doubled_products.hpp"
 #include "numeric/verdict/local_system.hpp"
+#include "tests/simulation/completeness_auditor.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -45,9 +46,21 @@ std::vector<std::uint64_t> fingerprints_of_columns(const System& system, const B
   return fingerprints;
 }
 
+Buffer in_users_order(const System& system, const Buffer& columns, const codec::Order& order) {
+  const Buffer placed = Buffer::allocate(columns.size());
+  const Bytes size = entry_bytes(system.matrix_dtype);
+  for (Index at = 0; at < columns.size() / size; ++at) {
+    const Index row = at % system.n;
+    std::copy_n(columns.data() + at * size, size, placed.data() + (at - row + member_at(order, row)) * size);
+  }
+  return placed;
+}
+
 }  // namespace
 
-void PassAuditor::on_record(const pb::Job& job) {
+void PassAuditor::on_record(const pb::Job& job, const codec::Cut* cut) {
+  if (job.state() == pb::RUNNING)
+    jobs_[job.id()].cut = cut, jobs_[job.id()].strips = cut ? count_parts_of_passes(job, cut) : 0;
   jobs_[job.id()].has_ended = control::has_ended(job.state());
   const bool may_ride = job.state() == pb::RUNNING && job.attempts().empty() && !job.matrix_of().empty();
   jobs_[job.id()].rides_with = may_ride ? job.coordinator() : "";
@@ -143,21 +156,26 @@ void PassAuditor::check_result(const std::string& job_id, const System& system, 
   const Index width = system.rhs_count * numbers_per_entry(system.dtype);
   std::map<std::uint64_t, std::set<Index>> parts_seen;
   for (Index k = 0; k < width; ++k) parts_seen[fingerprint(x.as<const double>().data() + k, system.n, width)];
+  const Index strips = jobs_.at(job_id).strips, all = strips > 0 ? strips : std::ssize(system.part_digests);
   const double zero = 0;
   parts_seen.erase(fingerprint(&zero, system.n, 0));  // its product is known
   for (const Product& product : jobs_.at(job_id).products) {
     const Bytes column_size = system.n * entry_bytes(system.matrix_dtype);
-    auto columns = fingerprints_of_columns(
-        system, product.sums ? product.x : product.x.slice(0, product.columns * column_size));
+    Buffer factor = product.sums ? product.x : product.x.slice(0, product.columns * column_size);
+    if (const codec::Cut* cut = jobs_.at(job_id).cut)
+      factor = in_users_order(system, factor, product.sums ? cut->cols() : cut->rows());
+    auto columns = fingerprints_of_columns(system, factor);
     std::erase_if(columns, [&](std::uint64_t column) { return !parts_seen.contains(column); });
     if (columns.empty()) continue;
-    const auto parts = job::with_entry(system.matrix_dtype,
-                                       [&]<class E>(E) { return parts_that_are_right<E>(system, product); });
+    // A strip is summed in the order of its tiles, so its list of parts is believed too.
+    const auto parts = strips > 0 ? product.parts : job::with_entry(system.matrix_dtype, [&]<class E>(E) {
+      return parts_that_are_right<E>(system, product);
+    });
     for (const std::uint64_t column : columns) parts_seen[column].insert(parts.begin(), parts.end());
   }
   for (const auto& [column, parts] : parts_seen) {
-    expect(parts.size() == system.part_digests.size(), "the x of {} was multiplied by {} of {} parts", job_id,
-           parts.size(), system.part_digests.size());
+    expect(std::ssize(parts) == all, "the x of {} was multiplied by {} of {} parts", job_id, parts.size(),
+           all);
   }
   probe("audit.x_met_every_row");
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "codec/slabs/cut.hpp"
 #include "job/protocol/wire.hpp"
 #include "tests/simulation/calls.hpp"
 
@@ -9,7 +10,7 @@ namespace farsolve::simulation {
 // that its very x was multiplied by every row.
 class PassAuditor {
  public:
-  void on_record(const pb::Job& job);
+  void on_record(const pb::Job& job, const codec::Cut* cut);
   void on_event(const Event& event);
   void forget_job_table() { shared_.clear(); }
   void check_result(const std::string& job_id, const System& system, const Buffer& x) const;
@@ -27,6 +28,8 @@ class PassAuditor {
     std::string matrix;
     Address rides_with;  // its coordinator, while it may share the passes of others on its matrix
     bool has_ended = false;
+    const codec::Cut* cut = nullptr;
+    Index strips = 0;  // if it has one
     std::vector<Product> products;
   };
 

@@ -3,6 +3,7 @@
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
+#include "matrix/manifest/stored_parts.hpp"
 #include "tests/simulation/faults/faults.hpp"
 
 namespace farsolve::simulation {
@@ -34,7 +35,9 @@ void Faults::strike_only_copy() {
   if (ids.empty()) return;
   const auto key = control::KeyRange::only(control::kJobs.key(control::kProvisional.name(rng_.pick(ids))));
   const pb::Job job = control::decode<pb::JobRecord>(cluster_.etcd().entries(key).at(0)).job();
-  const Index part = rng_.below(MatrixParts{job.n(), job.matrix().dtype()}.count());
+  const Index part =
+      rng_.below(job.matrix().has_coding() ? matrix::count_slabs(job.matrix().coding())
+                                           : MatrixParts{job.n(), job.matrix().dtype()}.count());
   Nodes holders = cluster_.workers();
   std::erase_if(holders, [&](const Node* machine) {
     return !cluster_.process(*machine) ||

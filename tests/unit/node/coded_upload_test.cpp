@@ -1,6 +1,9 @@
 // A job is its numbers, whether they come in slabs or in raw parts.
 
+#include "control/jobs/provisional.hpp"
+#include "control/jobs/quota.hpp"
 #include "node/jobs/record_format.hpp"
+#include "store/space/sizes.hpp"
 #include "tests/simulation/coded_matrix.hpp"
 #include "tests/unit/node/cluster.hpp"
 
@@ -170,6 +173,32 @@ TEST_F(CodedUpload, IsRefusedIfItsSlabsDoNotAddUpToWhatWasRead) {
   });
 }
 
+TEST_F(CodedUpload, GivesBackRoomAsItsSlabsArriveAndAsksAgainForRawParts) {
+  const Bytes raw = kOrder * kOrder * kNumberBytes;
+  const auto claim = [&] {
+    return cluster.at("a1", [](Worker& w) { return w.table().get("job"); })->claim();
+  };
+  for (const char* site : {"a", "b", "c", "d"}) {
+    for (const char* number : {"1", "2"})
+      cluster.world.node(std::string(site) + number).drive().set_capacity(4 * kMiB);
+  }
+  cluster.run([&] {
+    open(system);
+    EXPECT_EQ(store::stored_size(claim()).bytes, raw);
+    send(system, coded);
+    ASSERT_TRUE(world::eventually([&] { return store::stored_size(claim()).bytes < raw * 4 / 5; }));
+    EXPECT_EQ(control::charge_of(cluster.at("a1", [](Worker& w) { return w.table().get("job"); }).value())
+                  .stored_bytes(),
+              raw + 2 * kOrder * kNumberBytes);
+    const Index grants = claim().grants();
+    cluster.upload("a1", system.in_run("another")).value();
+    EXPECT_EQ(store::stored_size(claim()).bytes, raw);
+    EXPECT_EQ(claim().grants(), grants + 1);
+    const pb::Job job = commit(system, coded).value();
+    EXPECT_EQ(store::stored_size(job.claim()).bytes, job.matrix().coding().stored_bytes());
+  });
+}
+
 TEST_F(CodedUpload, TakesEitherFormOfASlab) {
   cluster.run([&] {
     send(system, coded, 0), send(system, coded, 1);
@@ -213,6 +242,23 @@ TEST_F(CodedUpload, IsTheSameJobInAnotherCutOrInRawPartsAndNoOtherNumbersAre) {
     EXPECT_EQ(cluster.commit("c1", one_bit_off).error().code, Code::conflict);
     for (const std::uint64_t seed : {1, 2})
       EXPECT_EQ(commit(one_bit_off, code(one_bit_off, seed)).error().code, Code::conflict);
+  });
+}
+
+// A borrower could forge a slab of the same sum.
+TEST_F(CodedUpload, ShowsItsCutToNoOtherUserWhoBorrowsIt) {
+  cluster.run([&] {
+    send(system, coded), commit(system, coded).value();
+    System load = sparse_system("other/case", 1);
+    load.submission.matrix_parts.reset(), load.submission.matrix_of = "job";
+    cluster.at("a1", [&](Worker& w) { return w.uploads().submit(load.submission, load.rhs.bytes, {}); })
+        .value();
+    const auto ask_again = [](pb::Job& job) { return control::request_parts(job), Status(); };
+    cluster.at("a1", [&](Worker& w) { return w.table().update("other/case", ask_again); }).value();
+    const auto refusal = [](const auto& reply) { return reply.error().message.ends_with("takes no slabs"); };
+    EXPECT_TRUE(refusal(put_slab(load, coded.cut_sha256(), 0, coded.slab(0), coded.sum(0))));
+    EXPECT_TRUE(refusal(cluster.at("a1", [](Worker& w) { return w.uploads().cut_of("other/case", ""); })));
+    EXPECT_FALSE(open(load).takes_slabs);
   });
 }
 

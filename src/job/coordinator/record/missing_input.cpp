@@ -89,7 +89,9 @@ std::string remedy_for_lost_base(const pb::Job& job) {
 std::string reason_for(const MissingInput& missing, const pb::Job& job, const Directory& directory) {
   std::vector<std::string> needs;
   if (missing.manifest) needs.push_back(job.matrix().has_computed() ? "the model" : "all parts of A");
-  if (!missing.matrix_parts.empty()) {
+  if (!missing.matrix_parts.empty() && job.matrix().has_coding()) {
+    needs.push_back(fmt::format("parts {} of the coded A", as_ranges(missing.matrix_parts)));
+  } else if (!missing.matrix_parts.empty()) {
     needs.push_back(fmt::format("parts {0} of A (part p is the {1} rows from row {1}p on)",
                                 as_ranges(missing.matrix_parts), job.matrix().rows_per_part()));
   }

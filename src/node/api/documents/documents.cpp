@@ -2,6 +2,7 @@
 
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "diagnostics/releases.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "node/api/documents/speeds.hpp"
@@ -18,12 +19,22 @@ std::string lower_case(std::string name) {
 // Null if it is not known. The library writes null for a number that is not finite, too.
 Json measure(bool known, double value) { return known ? Json(value) : Json(); }
 
-Json seconds_of(const pb::Timing& timing) {
+// The commit is the last use of an upload. Earlier releases did not note it.
+double last_byte_at_s(const pb::Job& job) {
+  const bool is_noted =
+      job.state() != pb::UPLOADING && !job.uploads().empty() && job.uploads(0).used_at_s() > 0;
+  return is_noted ? job.uploads(0).used_at_s() : control::upload_ended_at_s(job.timing());
+}
+
+Json seconds_of(const pb::Job& job) {
+  const pb::Timing& timing = job.timing();
   // The two times may come from different clocks.
   const auto between = [](double from, double to) { return from > 0 && to > from ? to - from : 0.0; };
   const auto from_first_byte = [&](double to) { return measure(to > 0, between(timing.created_at_s(), to)); };
   return {{"answered", from_first_byte(timing.ended_at_s())},
           {"acknowledged", from_first_byte(timing.acknowledged_at_s())},
+          {"after_last_byte",
+           measure(timing.ended_at_s() > 0, between(last_byte_at_s(job), timing.ended_at_s()))},
           {"upload", between(timing.created_at_s(), control::upload_ended_at_s(timing))},
           {"queued", between(timing.acknowledged_at_s(), timing.started_at_s())},
           {"solve", timing.solve_s()},
@@ -90,7 +101,18 @@ Json matrix_of(const JobView& view) {
   if (!view.matrix && control::has_ended(view.job.state())) return {};
   const control::Tenure tenure = view.matrix.value_or(control::Tenure{
       .stored = view.job.matrix().rows_per_part() > 0, .pinned = control::pins_matrix(view.job)});
+  const pb::StoredMatrix& matrix = view.job.matrix();
+  const bool has_numbers = matrix.rows_per_part() > 0 && !matrix.has_computed();
+  const Bytes raw =
+      has_numbers ? root_order(view.job) * MatrixParts{root_order(view.job), matrix.dtype()}.row_size() : 0;
+  const auto bytes = [&](Bytes if_coded) {
+    return has_numbers ? Json(matrix.has_coding() ? if_coded : raw) : Json();
+  };
   return {{"stored", tenure.is_usable()},
+          {"coded", matrix.has_coding()},
+          {"raw_bytes", bytes(raw)},
+          {"sent_bytes", view.job.matrix_of().empty() ? bytes(matrix.coding().sent_bytes()) : Json()},
+          {"stored_bytes", bytes(matrix.coding().stored_bytes())},
           {"kept_until_s", tenure.kept_until_s ? Json(*tenure.kept_until_s) : Json()},
           {"pinned", tenure.pinned}};
 }
@@ -245,7 +267,7 @@ Json job_document(const JobView& view) {
           {"warning", warning_of(job)},
           {"result_sha256", solved ? Json(to_hex(job.result_sha256())) : Json()},
           {"created_at_s", job.timing().created_at_s()},
-          {"seconds", seconds_of(job.timing())},
+          {"seconds", seconds_of(job)},
           {"wan_rounds", job.traffic().wan_rounds()},
           {"wan_bytes",
            {{"upload", job.traffic().upload_wan_bytes() + job.parity_wan_bytes()},
@@ -296,7 +318,8 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
 Json plan_document(const CutPlan& plan) {
   return {{"cut_sha256", to_hex(plan.cut_sha256)},
           {"endpoints", endpoints_of(plan.endpoints)},
-          {"homes", plan.homes}};
+          {"homes", plan.homes},
+          {"room_of_sites", plan.room_of_sites}};
 }
 
 Json parts_document(const StoredParts& parts) {

@@ -100,6 +100,16 @@ Json basis_of(const diagnostics::wire::Calibration& calibration, Index precedent
   return {{"rehearsal", measured ? rates : Json()}, {"jobs", precedents}};
 }
 
+// Of their raw bytes, what the coded matrices of this cluster's jobs take. Null if there are none.
+Json coded_share_of(const std::vector<pb::Job>& jobs) {
+  double raw = 0, coded = 0;
+  for (const pb::Job& job : jobs) {
+    if (job.matrix().has_coding() && job.matrix_of().empty())
+      raw += double(matrix_size_of(job)), coded += double(job.matrix().coding().stored_bytes());
+  }
+  return raw > 0 ? Json(coded / raw) : Json();
+}
+
 }  // namespace
 
 Json estimate_document(Worker& worker, Shape shape, const Model& model, const std::string& precision,
@@ -123,6 +133,7 @@ Json estimate_document(Worker& worker, Shape shape, const Model& model, const st
                    {"dtype", name_of(shape.dtype)},
                    {"precision", precision},
                    {"input_bytes", shape.stored_size() + shape.rhs_size()},
+                   {"coded_share", model ? Json() : coded_share_of(jobs)},
                    {"workers", workers.size()},
                    {"fits", fits.ok()},
                    {"fits_densely", fits && fits_densely(shape, worker.members().workers())},

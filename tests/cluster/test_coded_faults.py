@@ -1,0 +1,36 @@
+"""Slabs that are lost before the acknowledgement are sent again, and none is lost after it."""
+
+import pytest
+from common import Example, NewCluster
+
+from farsolve_lab.holds import await_coordinator, hold, release
+
+N = 1600  # several strips
+DEFERRING = {"defer_parity_from_n": 0, "low_rank_from_n": 0}
+pytestmark = pytest.mark.wan
+
+
+def test_the_wipe_of_a_minority_during_a_coded_upload_and_of_another_after_it_loses_nothing(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    hold("job", "last-slab")
+    client = cluster.start("submit", system.a, system.b, id="job", coding="coded", keep="1h")
+    home = await_coordinator("job")
+    cluster.watch("job", lambda job: 0 < job["fraction"] < 1)
+    others = [node.name for node in cluster.nodes("worker") if node.name != home]
+    cluster.wipe(home, *others[:2])
+    cluster.restart(home, *others[:2])
+    release("job")
+    assert client.wait().code == 0
+    cluster.wipe(*others[-3:])
+    cluster.finish("job", system)
+
+    job = cluster.status("job")
+    matrix, seconds = job["matrix"], job["seconds"]
+    assert matrix["coded"] and matrix["raw_bytes"] == 8 * N * N
+    assert 0 < matrix["stored_bytes"] < 0.9 * matrix["raw_bytes"] and matrix["sent_bytes"] > 0
+    assert 0 < seconds["after_last_byte"] < seconds["answered"]
+    assert "without loss" in cluster.run("status", "job").stdout
+    assert cluster.ask("estimate", N)["coded_share"] == matrix["stored_bytes"] / matrix["raw_bytes"]
+    cluster.ask("solve", system.b, "-o", system.x, matrix_of="job")
+    system.check()
