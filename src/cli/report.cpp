@@ -53,6 +53,20 @@ const char* transposition_of(const Json& job) {
   return job.value("conjugate", false) ? "A^H x = b, " : job.value("transpose", false) ? "A^T x = b, " : "";
 }
 
+std::string planned_stop_summary(const Json& cluster) {
+  if (!cluster.contains("planned_stop")) return "";
+  const Json& stop = cluster.at("planned_stop");
+  if (!stop.at("holds_repair"))
+    return fmt::format("repair no longer waits for it, since {} has had a fault", text(stop, "ended_by"));
+  const Json& names = stop.at("nodes");
+  const auto is_away = [&](const Json& node) {
+    return node.at("live") == false && std::count(names.begin(), names.end(), node.at("name")) > 0;
+  };
+  return fmt::format("{} of its {} nodes are down; repair waits for them for {} more",
+                     std::count_if(cluster.at("nodes").begin(), cluster.at("nodes").end(), is_away),
+                     names.size(), format_duration(number_in(stop, "left_s")));
+}
+
 std::string factors_summary(const Json& job) {
   if (job.at("attempts").empty()) return "";
   const Json& attempt = job.at("attempts").back();
@@ -281,6 +295,7 @@ std::string cluster_report(const Json& cluster) {
                        line("coordinator", text(cluster, "coordinator")) +
                        line("data format", text(cluster, "active_format")) +
                        line("protection", text(cluster.at("protection"), "summary")) +
+                       line("planned stop", planned_stop_summary(cluster)) +
                        line("disk", fmt::format("{} free of {}", format_bytes(number_in(disk, "free_bytes")),
                                                 format_bytes(number_in(disk, "total_bytes"))));
   for (const Json& site : cluster.at("sites")) {

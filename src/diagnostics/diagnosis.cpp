@@ -2,7 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include <array>
 #include <map>
+#include <set>
 
 #include "core/site_sizes.hpp"
 #include "diagnostics/quantile.hpp"
@@ -22,6 +24,9 @@ constexpr double kBytesPerMbit = 125e3, kNarrowLinkMbit = 500, kNarrowestLinkMbi
 constexpr double kMostSkewS = 2;
 constexpr double kDayS = 86400, kRenewSoonDays = 30, kRenewNowDays = 7;
 constexpr std::size_t kMostNamed = 6;
+// They describe a machine, and so may differ.
+constexpr std::array<std::string_view, 7> kOwnSettings{
+    "threads", "memory_mb", "disk_mb", "run_models", "model_memory_mb", "own_kernels", "most_vector_bits"};
 
 double median(const Examination& found, const auto& figure) {
   std::vector<double> values;
@@ -46,6 +51,13 @@ Value commonest(const Examination& found, Value (wire::Facts::*fact)() const) {
   }
   const auto most = std::ranges::max_element(counts, {}, [](auto& each) { return each.second.first; });
   return ((most == counts.end() ? wire::Facts::default_instance() : *most->second.second).*fact)();
+}
+
+std::string value_of(const std::string& key, const wire::Facts& facts) {
+  for (const std::string& assignment : facts.settings()) {
+    if (assignment.starts_with(key + "=")) return assignment.substr(key.size() + 1);
+  }
+  return "the default";
 }
 
 // A subject's figure if it has the trouble, which may be an empty one.
@@ -79,6 +91,7 @@ class Diagnosis {
     check_networks();
     check_clocks();
     check_releases();
+    check_settings();
     check_certificates();
     std::ranges::stable_sort(findings, {}, &Finding::severity);
   }
@@ -325,6 +338,33 @@ class Diagnosis {
                      found_.active_format),
          "Once every node runs the new release, and you will not go back, run `farsolve upgrade "
          "finish`. Until then, a node that seems down may run a release that cannot join."});
+  }
+
+  void check_settings() {
+    std::set<std::string> keys;
+    for (const Worker& w : found_.workers) {
+      if (!w.facts) continue;
+      for (const std::string& one : w.facts->settings()) keys.insert(one.substr(0, one.find('=')));
+    }
+    for (const std::string& key : keys) {
+      if (std::ranges::count(kOwnSettings, key) > 0) continue;
+      std::map<std::string, Index> counts;
+      for (const Worker& w : found_.workers) {
+        if (w.facts) ++counts[value_of(key, *w.facts)];
+      }
+      const std::string usual =
+          std::ranges::max_element(counts, {}, [](auto& each) { return each.second; })->first;
+      look_at(found_.workers,
+              {warning,
+               "settings",
+               {},
+               fmt::format("The setting {} is {} on most workers, but not on these", key, usual),
+               "Give every node's file the same [settings], and restart those that you change."},
+              [&](const Worker& w) {
+                const std::string value = w.facts ? value_of(key, *w.facts) : usual;
+                return when(value != usual, "{}", value);
+              });
+    }
   }
 
   void check_certificates() {

@@ -199,6 +199,7 @@ wire::Facts Examiner::present_facts() const {
   offload(Lane::io, [&] {
     for (const std::string& setting : poor_tcp_settings()) facts.add_poor_tcp_settings(setting);
   });
+  for (const std::string& assignment : assignments_of(services_.settings)) facts.add_settings(assignment);
   const Disk::Space space = services_.disk.space();
   facts.set_disk_total(space.total);
   facts.set_disk_available(space.free + services_.store.usage().evictable);

@@ -98,6 +98,8 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"GET", "/v1/health", &Api::health, Access::anyone},
     {"GET", "/v1/cluster", &Api::cluster},
     {"GET", "/v1/may-stop", &Api::may_stop, Access::admin},
+    {"POST", "/v1/planned-stop", &Api::begin_stop, Access::admin},
+    {"DELETE", "/v1/planned-stop", &Api::end_stop, Access::admin},
     {"GET", "/v1/estimate", &Api::estimate},
     {"PUT", "/v1/discard", &Api::discard},
     {"GET", "/v1/transfers/{name}", &Api::transfer},

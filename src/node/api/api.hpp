@@ -52,7 +52,10 @@ class Api {
   // In cluster_routes.cpp.
   HttpReply health(const HttpRequest&);
   HttpReply cluster(const HttpRequest&);
+  std::string objection_to_stop(const std::set<std::string>& names);
   HttpReply may_stop(const HttpRequest&);
+  HttpReply begin_stop(const HttpRequest&);
+  HttpReply end_stop(const HttpRequest&);
   HttpReply estimate(const HttpRequest&);
   HttpReply doctor(const HttpRequest&);
   HttpReply discard(const HttpRequest&);

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "core/api/keep.hpp"
 #include "core/site_sizes.hpp"
 #include "net/tls/key_proof.hpp"
 #include "node/api/api.hpp"
@@ -10,6 +11,7 @@
 #include "node/api/documents/stopping.hpp"
 #include "node/api/versioned_change.hpp"
 #include "node/worker/drain_mark.hpp"
+#include "node/worker/planned_stop.hpp"
 #include "node/worker/upgrade.hpp"
 #include "store/coding/cluster_map.hpp"
 
@@ -18,12 +20,54 @@ namespace {
 
 constexpr Index kHandoversAtOnce = 64;
 constexpr Seconds kTimeToLookAtHandover{2}, kTimeToHandOver{8}, kTimeToCatchUp{2};
+constexpr Seconds kLongestPlannedStop{12 * 3600};
 
 std::set<std::string> names_in(const HttpRequest& request, const std::string& list) {
   std::set<std::string> names;
   std::istringstream text(parameter(request, list));
   for (std::string name; std::getline(text, name, ',');) names.insert(name);
   return names;
+}
+
+// Those that are named, and all at the named site.
+std::set<std::string> nodes_to_stop(const HttpRequest& request, control::Membership& members) {
+  std::set<std::string> names = names_in(request, "nodes");
+  const std::string site = parameter(request, "site");
+  if (site.empty()) return names;
+  if (!std::ranges::binary_search(members.sites(), site))
+    throw Failure(error(Code::not_found, "there is no site {}; see `farsolve cluster`", site));
+  members.refresh().value();
+  for (const Member& worker : members.workers()) {
+    if (worker.site == site) names.insert(worker.name);
+  }
+  for (const control::VoterStatus& voter : members.quorum().voters) {
+    if (voter.site == site) names.insert(voter.name);
+  }
+  return names;
+}
+
+HttpReply verdict_on(const std::set<std::string>& names, const std::string& objection) {
+  return reply_with({{"may_stop", objection.empty()}, {"reason", objection}, {"nodes", names}});
+}
+
+Seconds length_of_stop(const HttpRequest& request) {
+  const auto time_s = parse_keep(parameter(request, "for"));
+  if (time_s && time_s.value() > 0 && time_s.value() <= kLongestPlannedStop.count())
+    return Seconds(time_s.value());
+  throw Failure(error(Code::invalid, "a planned stop lasts for a time such as 90s or 20m, of up to {:.0f}h",
+                      kLongestPlannedStop.count() / 3600));
+}
+
+// Null if there is none, or if the voters do not say soon.
+Json planned_stop_document(control::Membership& members) {
+  std::optional<pb::PlannedStop> stop;
+  if (members.quorum().held())
+    std::ignore = race({[&] { stop = planned_stop(members); }, [] { sleep_for(kTimeToCatchUp); }});
+  if (!stop) return {};
+  return {{"nodes", std::vector(stop->nodes().begin(), stop->nodes().end())},
+          {"left_s", std::max(0.0, stop->until_s() - this_runtime().cluster_time_s())},
+          {"holds_repair", stop->ended_by().empty()},
+          {"ended_by", stop->ended_by()}};
 }
 
 // Throws Failure if, among these workers, another site would be too large without that one, or alone.
@@ -98,6 +142,7 @@ HttpReply Api::cluster(const HttpRequest&) {
   if (worker_.members().quorum().held())
     race({[&] { std::ignore = worker_.members().refresh(); }, [] { sleep_for(kTimeToCatchUp); }}).value();
   Json document = cluster_document(worker_);
+  if (Json stop = planned_stop_document(worker_.members()); !stop.is_null()) document["planned_stop"] = stop;
   std::set<std::string> drained;
   for (const Json& node : document["nodes"]) {
     if (node["state"] == "drained") drained.insert(node["name"].get<std::string>());
@@ -114,8 +159,7 @@ HttpReply Api::cluster(const HttpRequest&) {
   return reply_with(document);
 }
 
-HttpReply Api::may_stop(const HttpRequest& request) {
-  const std::set<std::string> names = names_in(request, "nodes");
+std::string Api::objection_to_stop(const std::set<std::string>& names) {
   std::string objection = objection_to_stopping(names, worker_);
   // Their disks may be about to be replaced. But a handover that fails, as on full disks, forbids no restart.
   if (objection.empty()) {
@@ -124,7 +168,33 @@ HttpReply Api::may_stop(const HttpRequest& request) {
         objection = fmt::format("{} is still handing over its audit log", name);
     }
   }
-  return reply_with({{"may_stop", objection.empty()}, {"reason", objection}});
+  return objection;
+}
+
+HttpReply Api::may_stop(const HttpRequest& request) {
+  const std::set<std::string> names = nodes_to_stop(request, worker_.members());
+  return verdict_on(names, objection_to_stop(names));
+}
+
+HttpReply Api::begin_stop(const HttpRequest& request) {
+  const Seconds length = length_of_stop(request);
+  const std::set<std::string> names = nodes_to_stop(request, worker_.members());
+  const std::vector<Member> judged = worker_.members().member_snapshot()->workers;
+  std::string objection = objection_to_stop(names);
+  if (objection.empty()) {
+    request.check_client_waits();
+    if (!plan_stop(worker_.members(), names, length, judged))
+      objection = "another worker has just come or gone";
+  }
+  request.remark(fmt::format("may_stop={} for={} site={} nodes={}", objection.empty(),
+                             parameter(request, "for"), parameter(request, "site"),
+                             parameter(request, "nodes")));
+  return verdict_on(names, objection);
+}
+
+HttpReply Api::end_stop(const HttpRequest&) {
+  end_planned_stop(worker_.members());
+  return reply_with();
 }
 
 HttpReply Api::estimate(const HttpRequest& request) {

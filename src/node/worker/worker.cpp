@@ -17,6 +17,7 @@
 #include "node/jobs/promised_room.hpp"
 #include "node/jobs/upload_expiry.hpp"
 #include "node/worker/drain_mark.hpp"
+#include "node/worker/planned_stop.hpp"
 #include "scheduler/schedule.hpp"
 
 namespace farsolve::node {
@@ -134,6 +135,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
     });
   };
   store_.maintain(retention, record_eviction);
+  scope_.spawn([this] { excuse_planned_absences(seams_.rpc, members_); });
   solver_.emplace(services());
   held_solves_ = std::make_unique<job::HeldSolves>(services(), [this] { return solver_->factor_bytes(); });
   delegation_.emplace(services(), members_, [this](const std::string& id) { tell_of_run(id); });

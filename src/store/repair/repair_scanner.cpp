@@ -5,6 +5,7 @@
 #include "core/probe.hpp"
 #include "store/remote/bucket_shards.hpp"
 #include "store/remote/local_store_service.hpp"
+#include "store/repair/repair_hold.hpp"
 #include "store/repair/trimmer.hpp"
 
 namespace farsolve::store {
@@ -56,7 +57,8 @@ std::vector<BlockId> needing_repair(const Inventory& found, Purpose purpose) {
 RepairScanner::RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& local_store,
                              Repairer& repairer, CopySender& copy_sender, const CacheKeeper& cache_keeper,
                              AskRetention retention, ProtectionChecker::ReadBlob read_blob)
-    : peers_(peers),
+    : rpc_(rpc),
+      peers_(peers),
       repairer_(repairer),
       copy_sender_(copy_sender),
       cache_keeper_(cache_keeper),
@@ -125,6 +127,7 @@ void RepairScanner::scan() {
     const bool is_due = !listed_at_ || now() - *listed_at_ > (list_is_stale_ ? kLeastBetweenScans : routine);
     if (is_due && has_settled(*cluster_map)) list_watched_buckets(*cluster_map);
     for (const std::string& bucket : std::exchange(alerted_, {})) watched_buckets_[bucket].due = now();
+    review_hold(*cluster_map);
 
     std::vector<std::string> due;
     for (const auto& [bucket, watched] : watched_buckets_) {
@@ -167,8 +170,21 @@ void RepairScanner::list_watched_buckets(const ClusterMap& cluster_map) {
   all_listed_in_ = has_all ? std::optional(cluster_map.membership_hash()) : std::nullopt;
 }
 
+// The voters are asked only while some repair waits, and a worker is away.
+void RepairScanner::review_hold(const ClusterMap& cluster_map) {
+  const auto waits = [](const auto& entry) { return entry.second.is_held || !entry.second.wants.empty(); };
+  const bool matters = !std::ranges::all_of(cluster_map.workers(), &Member::live) &&
+                       std::ranges::any_of(watched_buckets_, waits);
+  const std::vector<std::string> latest = matters ? ask_who_is_excused(rpc_) : std::vector<std::string>();
+  if (std::exchange(excused_, latest) == latest) return;
+  for (auto& [bucket, watched] : watched_buckets_) {
+    if (watched.is_held) watched.due = now();
+  }
+}
+
 void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   watched.due.reset();
+  watched.is_held = false;
   const auto retention = retention_(bucket, Retention::keep_copies);
   watched.is_cache = retention && retention.value() == Retention::cache;
   const bool only_copies = retention && retention.value() != Retention::keep;
@@ -203,8 +219,11 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   }
   if (watched.is_cache && wanting.empty())
     wanting = cache_keeper_.blocks_for_parity(bucket, found), purpose = Purpose::repair;
+  // A job that is not acknowledged yet has nothing but its two copies.
+  if (!only_copies || watched.is_cache)
+    watched.is_held = hold_off(wanting, found, excused_, watched.is_cache);
   std::vector<BlockId> overdue = review(found, wanting, watched, purpose);
-  if (retention && !only_copies && wanting.empty()) trim(found, watched);
+  if (retention && !only_copies && wanting.empty() && !watched.is_held) trim(found, watched);
   if (overdue.empty()) return;
   if (watched.is_cache && caches_must_wait()) return void(watched.due = now() + kTimeForCaches);
 

@@ -27,6 +27,7 @@ class RepairScanner {
     std::optional<std::uint64_t> safe_in;  // the membership in which it last needed no draining worker
     bool counts = false;                   // it has been listed or inspected
     bool is_cache = false;
+    bool is_held = false;  // some of its blocks wait for a planned stop to end
     std::string obstacle;  // why its blocks could last not be copied
     // From each listing until nothing is left to trim: when to go on, and after which block.
     std::optional<Instant> trim_due;
@@ -39,6 +40,7 @@ class RepairScanner {
   bool has_settled(const ClusterMap& cluster_map) const;
   void scan();
   void list_watched_buckets(const ClusterMap& cluster_map);
+  void review_hold(const ClusterMap& cluster_map);
   void inspect(const std::string& bucket, WatchedBucket& watched);
   // Returns those of `wanting` to repair now, and sets when the others will be due.
   static std::vector<BlockId> review(const Inventory& found, const std::vector<BlockId>& wanting,
@@ -46,6 +48,7 @@ class RepairScanner {
   void trim(const Inventory& found, WatchedBucket& watched);
   bool caches_must_wait() const;
 
+  Rpc& rpc_;
   Peers& peers_;
   Repairer& repairer_;
   CopySender& copy_sender_;
@@ -54,6 +57,7 @@ class RepairScanner {
   ProtectionChecker protection_checker_;
   std::map<std::string, WatchedBucket> watched_buckets_;
   std::set<std::string> alerted_;
+  std::vector<std::string> excused_;  // see repair_hold.hpp
   std::optional<Instant> listed_at_;
   bool list_is_stale_ = true;
   std::optional<std::uint64_t> all_listed_in_;  // the membership, if every worker answered

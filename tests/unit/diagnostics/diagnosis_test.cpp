@@ -39,6 +39,22 @@ TEST(Diagnosis, OneShortFindingCoversHundredsOfWorkers) {
   EXPECT_THAT(findings[0].what, testing::EndsWith("worker5 (2) and 294 more"));
 }
 
+TEST(Diagnosis, NamesTheWorkersWhoseSettingsDifferButNotForTheirMachines) {
+  Examination found = uneven_but_sound();
+  for (Index i = 1; i < 1000; ++i) found.workers[i].facts->add_settings("founding_workers=501");
+  found.workers[3].facts->add_settings("failure_timeout_s=30");
+  found.workers[4].facts->add_settings("memory_mb=2000");
+  EXPECT_THAT(
+      diagnose(found),
+      ElementsAre(
+          Field(
+              &Finding::what,
+              "The setting failure_timeout_s is the default on most workers, but not on these: worker3 (30)"),
+          Field(&Finding::what,
+                "The setting founding_workers is 501 on most workers, but not on these: worker0 (the "
+                "default)")));
+}
+
 TEST(Diagnosis, TheExaminersOwnWrongClockIsNotBlamedOnTheOthers) {
   Examination found = uneven_but_sound();
   for (WorkerReadings& worker : found.workers) worker.clock_offset_s = -60;
