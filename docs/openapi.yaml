@@ -37,18 +37,38 @@ paths:
     get:
       summary: Whether these nodes can be stopped together now, as for a rolling restart.
       parameters:
-        - {name: nodes, in: query, required: true, description: "Workers and voters, separated by commas.", schema: {type: string}}
+        - {name: nodes, in: query, description: "Workers and voters, separated by commas.", schema: {type: string}}
+        - {name: site, in: query, description: Adds all the nodes of this site., schema: {type: string}}
       responses:
         "200":
           description: The verdict, from asking every other node.
           content:
             application/json:
-              schema:
-                type: object
-                required: [may_stop, reason]
-                properties:
-                  may_stop: {type: boolean}
-                  reason: {type: string, description: Why not yet.}
+              schema: {$ref: "#/components/schemas/MayStop"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/planned-stop:
+    post:
+      summary: As may-stop. If they may, repair waits for these nodes until the time is up or another node has a fault.
+      description: It replaces any earlier planned stop, and may be repeated.
+      parameters:
+        - {name: nodes, in: query, description: "Workers and voters, separated by commas.", schema: {type: string}}
+        - {name: site, in: query, description: Adds all the nodes of this site., schema: {type: string}}
+        - {name: for, in: query, required: true, description: "A time such as 90s or 20m, of up to 12h.", schema: {type: string}}
+      responses:
+        "200":
+          description: The verdict. Nothing is changed unless it is yes.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/MayStop"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: End the planned stop, if there is one, so that repair begins.
+      responses:
+        "200":
+          description: There is none now.
+          content:
+            application/json:
+              schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
   /v1/estimate:
     get:
@@ -1482,6 +1502,13 @@ components:
                     busy: {type: number, description: The part of its threads' time that goes into updating tiles.}
                     pace: {type: number, description: "Its speed at that, against its job's median."}
                     paused_s: {type: number, description: "For how long it stood still, if it did in the last minute."}
+    MayStop:
+      type: object
+      required: [may_stop, reason, nodes]
+      properties:
+        may_stop: {type: boolean}
+        reason: {type: string, description: Why not yet.}
+        nodes: {type: array, items: {type: string}, description: All that the verdict is for.}
     Cluster:
       type: object
       required: [quorum, sites, nodes, coordinator, protection, disk]
@@ -1491,6 +1518,14 @@ components:
         recovering: {type: boolean, description: "The voters have started anew, and the workers have yet to restore the jobs."}
         reason: {type: string, description: Why no jobs run.}
         active_format: {type: integer, description: The data format that the cluster writes. Missing until this worker has joined.}
+        planned_stop:
+          type: object
+          description: Missing if there is none, or its time is up.
+          properties:
+            nodes: {type: array, items: {type: string}}
+            left_s: {type: number}
+            holds_repair: {type: boolean}
+            ended_by: {type: string, description: "The other node whose fault has ended the hold, if any."}
         coordinator: {type: string}
         links:
           type: array
