@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/remote/bucket_shards.hpp"
+#include "store/repair/repair_hold.hpp"
 #include "store/repair/scrub.hpp"
 #include "store/repair/stripe_census.hpp"
 #include "store/store_parts.hpp"
@@ -168,8 +169,11 @@ Status Store::secure_without(const std::string& prefix, const std::vector<Member
     if (care == Care::elsewhere) return;
     const Inventory found = take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout});
     check_heard(found.answered).value();
-    const auto to_copy =
+    auto to_copy =
         care == Care::as_cache ? parts_->cache_keeper->blocks_to_copy(found) : std::vector<BlockId>();
+    // Repair will not make these copies now. The last ones are still moved below.
+    if (retention == Retention::cache && !to_copy.empty())
+      hold_off(to_copy, found, ask_who_is_excused(parts_->rpc), true);
     if (to_copy.empty()) {
       const std::vector<Holding> blocks = parts_->cache_keeper->held_only_by(holders, bucket, found);
       return void(at_risk.insert(at_risk.end(), blocks.begin(), blocks.end()));

@@ -28,7 +28,10 @@ def test_a_site_stops_as_planned_while_a_job_runs_and_a_further_fault_ends_the_h
         trial.watch("during", lambda job: job["step"] >= 20)
         assert cluster.ask(*plan, timeout=120)["nodes"] == nodes
         cluster.stop(nodes[-1])  # the operator's script dies here, and starts again
-        assert cluster.ask(*plan, timeout=120)["nodes"] == nodes
+        again = cluster.start(*plan, json=True, timeout=120)
+        wait_until(lambda: "job during is still recovering" in again.said(), "may-stop to wait for the job")
+        holds.hold("during", 40)  # it must get past its last recovery, and may not end
+        assert again.wait().checked().json["nodes"] == nodes
         cluster.stop(*nodes[:-1])
     assert trial.outcome("during")["state"] == "solved"
     wait_until(lambda: f"{len(nodes)} of its {len(nodes)} nodes are down" in cluster.run("cluster").stdout,

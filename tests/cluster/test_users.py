@@ -303,6 +303,18 @@ def test_a_result_counts_against_the_quota_until_it_is_deleted(cluster: Cluster,
     user.solve(system, id="third")
 
 
+def test_usage_adds_up_the_jobs_that_the_caller_may_see(cluster: Cluster, example: Example) -> None:
+    (name, user), (_, stranger) = new_user(cluster), new_user(cluster)
+    jobs = [user.solve(example("random", 60, seed=seed), id=f"job{seed}") for seed in (1, 2)]
+    assert user.request("PUT", "/v1/jobs/open", {"n": 100}).status == 200
+    user.ask("cancel", "open")
+    (use,) = user.run("usage", since="1h", json=True).json
+    assert (use["user"], use["jobs"], use["solved"]) == (name, 3, 2) and use["wan_bytes"] > 0
+    assert 0 < use["worker_s"] == pytest.approx(sum(job["workers"] * job["seconds"]["solve"] for job in jobs))
+    assert name in cluster.run("usage").stdout
+    assert stranger.run("usage", json=True).json == user.run("usage", until="1h", json=True).json == []
+
+
 def test_an_upload_cannot_hoard_parts_beyond_its_quota(cluster: Cluster) -> None:
     _, user = new_user(cluster, max_stored_gb=1e-6)
     assert user.request("PUT", "/v1/jobs/small", {"n": 1}).status == 200

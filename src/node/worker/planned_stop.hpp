@@ -10,8 +10,8 @@
 // An operator's notice that some nodes will be away for a while, and come back with their disks. Repair waits
 // for them until the time is up, or until any other node has a fault. There is one notice at a time.
 //
-// The invariant: it only delays repair. No count of protection, and no permission to stop or remove a worker,
-// knows of it. Where it cannot be read, repair goes ahead.
+// The invariant: it only delays repair. No count of protection, and no search for last copies, counts on
+// a worker that is away. Where it cannot be read, repair goes ahead.
 //
 // Calls wait in a fiber, and throw Failure.
 namespace farsolve::node {

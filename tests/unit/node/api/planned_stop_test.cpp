@@ -17,8 +17,9 @@ class PlannedStop : public OperatedCluster {
   static constexpr Seconds kLongerThanRepair{200};
   const std::vector<std::string> site_d{"d1", "d2", "d3", "d4"};
 
-  void solve(const std::string& id) {
-    const System system(id, 160, 1);
+  void solve(const std::string& id, bool pins = false) {
+    System system(id, 640, 1);
+    if (pins) system.submission.options.set_keep_s(86'400);
     cluster.upload("a1", system).value();
     cluster.commit("a1", system).value();
     results[id] = cluster.result("a1", id).value();
@@ -26,12 +27,15 @@ class PlannedStop : public OperatedCluster {
 
   void plan_stop_of(const std::string& site, const std::string& length) {
     const std::string target = "/v1/planned-stop?site=" + site + "&for=" + length;
-    for (int look = 0; send("POST", target)["may_stop"] != true; ++look, sleep_for(Seconds(1)))
-      ASSERT_LT(look, 120);
+    for (int look = 0;; ++look, sleep_for(Seconds(1))) {
+      const Json verdict = send("POST", target);
+      if (verdict["may_stop"] == true) return;
+      ASSERT_LT(look, 120) << verdict;
+    }
   }
 
   void stop_site_d(const std::string& length) {
-    solve("before");
+    solve("before", true);  // a mere cache gets no new parity for workers that are down, planned or not
     plan_stop_of("d", length);
     for (const std::string& name : site_d) cluster.world.node(name).crash();
     sleep_for(kLongerThanRepair);
@@ -67,6 +71,18 @@ TEST_F(PlannedStop, HoldsRepairOffWhileJobsGoOnAndThenLetsTheNextSiteStop) {
     plan_stop_of("c", "1h");
     EXPECT_THAT(send("GET", "/v1/cluster")["planned_stop"]["nodes"].dump(), HasSubstr("c4"));
     for (const char* name : {"c1", "c2", "c3", "c4"}) cluster.world.node(name).wipe();
+    expect_results_kept();
+  });
+}
+
+TEST_F(PlannedStop, CanBeRepeatedWhileSomeOfItsWorkersAreDownAlready) {
+  run([&] {
+    for (const char* id : {"first", "second", "third"}) solve(id);
+    for (const std::string& name : site_d) {
+      plan_stop_of("d", "1h");
+      cluster.world.node(name).wipe();
+      sleep_for(Seconds(10));
+    }
     expect_results_kept();
   });
 }
