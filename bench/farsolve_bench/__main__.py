@@ -12,7 +12,7 @@ from farsolve_machines.day.schedule import Day
 
 from . import (answer, burst, compare, crowd, dashboard, day, formats, gallery, layouts, model, solve, upkeep,
                upload)
-from . import bad_links
+from . import bad_links, beside_uploads
 from . import patches, predicted_day
 from . import computed, held, here
 from . import stand_ins
@@ -165,6 +165,10 @@ def add_many_jobs(commands: Commands) -> None:
     many.add_argument("--ways", nargs="*", default=["farsolve"], choices=burst.WAYS)
     many.add_argument("--matrices", type=Path, help="where they go, if --scratch has no room for them")
     many.add_argument("--xhpl", type=Path, help="compare with one HPL run in each site, side by side")
+
+    busy = command(commands, "beside-uploads", "other users' jobs while uploads fill the links", cluster_options,
+                   lambda asked: beside_uploads.benchmark(Case.of(asked)))
+    busy.add_argument("--n", type=int, default=Case.n, help="of each upload")
 
     small = command(commands, "crowd", "small jobs and load cases of many users", cluster_options,
                     lambda asked: crowd.benchmark(Case.of(asked), asked.users, asked.clients, asked.seconds,
