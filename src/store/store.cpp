@@ -34,8 +34,7 @@ Status Store::open() {
   parts.trimmer.emplace(parts.rpc, parts.peers, parts.local_store, parts.fetcher, parts.block_writer,
                         parts.pace);
   parts.parity_sender.emplace(parts.rpc, parts.peers, parts.local_store);
-  parts.copy_sender.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, parts.block_writer,
-                            parts.pace);
+  parts.copy_sender.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, parts.block_writer);
   return {};
 }
 

@@ -37,7 +37,10 @@ void Store::maintain(AskRetention retention, AnnounceEviction announce) {
   parts.repair_scanner.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, *parts.repairer,
                                *parts.copy_sender, *parts.cache_keeper, parts.retention,
                                [this](const pb::Blob& blob) { return get_blob(blob); });
-  parts.background.spawn([&parts] { scrub(parts.local_store, parts.disk, parts.pace); });
+  parts.background.spawn([&parts] {
+    const InClass in_class(TrafficClass::upkeep);
+    scrub(parts.local_store, parts.disk, parts.pace);
+  });
 }
 
 std::shared_ptr<void> Store::on_drop(DropListener listener) {

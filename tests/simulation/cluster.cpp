@@ -5,6 +5,7 @@
 #include "job/protocol/wire.hpp"
 #include "lu/dense/exchange/piece.hpp"
 #include "tests/simulation/expect.hpp"
+#include "tests/world/second_copies.hpp"
 
 namespace farsolve::simulation {
 namespace {
@@ -32,7 +33,9 @@ Cluster::Cluster(const Scenario& scenario)
     machine.set_slowdown(spec.slowdown);
     machine.boot([this, &machine, spec, settings] { run_worker(machine, spec, settings); });
   }
-  world_.links().set_filter([this](const Address& from, const Address& to, Packet& packet) {
+  world_.links().set_filter([this, puts_off = world::PutsOffSecondCopies(), lags = scenario.puts_off_copies](
+                                const Address& from, const Address& to, Packet& packet) mutable {
+    if (lags) puts_off(from, to, packet);
     observe(from, to, packet);
     return true;
   });

@@ -4,7 +4,6 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "core/busy_cores.hpp"
 #include "core/runtime/log.hpp"
 #include "tests/simulation/auditors/acknowledgement_auditor.hpp"
 #include "tests/simulation/auditors/auditor.hpp"
@@ -98,7 +97,6 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Faul
 
 std::uint64_t run(const Scenario& scenario, bool with_log) {
   Cluster cluster(scenario);
-  cores_are_busy = [busy = scenario.has_busy_cores] { return busy; };  // each seed has a process
   with_log ? log_in_virtual_time(cluster.world()) : spdlog::set_level(spdlog::level::off);
   spdlog::info("{}", scenario.describe());
 

@@ -499,7 +499,7 @@ Scenario Scenario::draw_one_copy(Seed seed, Index workers) {
   Scenario scenario = draw_deferred_parity(seed + 1'000'000, workers);
   scenario.fault_level = FaultLevel::storm;
   scenario.strikes_only_copy = true;
-  scenario.has_busy_cores = rng.happens(0.8);
+  scenario.puts_off_copies = rng.happens(0.8);
   scenario.settings.defer_parity_s = 300;
   for (ClientTask& client_task : scenario.client_tasks) {
     if (rng.happens(0.4)) client_task.site = rng.pick(scenario.machines).site;

@@ -162,7 +162,7 @@ struct Scenario {
   bool alters_pieces = false;         // and nothing else, to make twins differ
   bool defers_parity = false;         // see Faults::strike_provisional_job
   bool strikes_only_copy = false;     // see Faults::strike_only_copy
-  bool has_busy_cores = false;        // so that no second copy is sent before it is needed
+  bool puts_off_copies = false;       // so that no second copy is sent before it is needed
   bool wipes_team = false;            // see Faults::wipe_team_after_checkpoint
   bool has_tiny_worker = false;       // which has no room for its share of any low-rank factors
   bool strikes_helpers = false;       // see Faults::strike_helpers

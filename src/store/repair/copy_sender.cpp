@@ -2,7 +2,6 @@
 
 #include "core/api/compact.hpp"
 #include "core/api/parts.hpp"
-#include "core/busy_cores.hpp"
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
@@ -12,25 +11,26 @@
 namespace farsolve::store {
 namespace {
 
-// Those under way when a job starts still take its time. Those that are needed must fill three links.
+// Those under way when they come to be needed may be sent twice. Those that are needed must fill three links.
 constexpr Index kAtOnce = 2, kNeededAtOnce = 6;
 // For each thread. A little over the mean, or a slow worker would soon hold up all the senders.
 constexpr Index kMostAccepted = 8;
 constexpr Index kMostWorkersTried = 4;
 constexpr Seconds kReportInterval{3}, kNeededFor{2 * kReportInterval};
 constexpr Seconds kOfferTimeout{30}, kAskAgainAfter{0.5};
+// In which a copy that has come to be needed may still arrive in the class in which it set out.
+constexpr Seconds kTimeToArrive{2};
 // Hundreds may share one slow link. A worker that has gone is found out by its silence.
 constexpr Seconds kWriteTimeout{1800};
 
 }  // namespace
 
 CopySender::CopySender(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& local_store,
-                       const BlockWriter& block_writer, const MaintenanceThrottle& throttle)
+                       const BlockWriter& block_writer)
     : runtime_(runtime),
       peers_(peers),
       local_store_(local_store),
       block_writer_(block_writer),
-      throttle_(throttle),
       scope_(runtime) {
   services_ = {serve<pb::StoreSendCopies>(rpc, [this](const auto& request) { return take_order(request); }),
                serve<pb::StoreOfferCopy>(rpc, [this](const auto& offer) { return consider(offer); })};
@@ -97,22 +97,21 @@ pb::StoreCopiesLeft CopySender::take_order(const pb::StoreSendCopies& request) {
 pb::StoreCopyAnswer CopySender::consider(const pb::StoreOfferCopy& offer) {
   validate(is_below(offer.size(), kLargestNumber) && is_below(offer.leave_free(), kLargestNumber),
            "a copy has a size");
-  std::erase_if(accepted_, [this](const auto& entry) {
+  auto& accepted = accepted_[offer.needed()];
+  std::erase_if(accepted, [this](const auto& entry) {
     return now() - entry.second > kOfferTimeout || local_store_.has_whole_copy(entry.first);
   });
   const BlockId id = from_message(offer.block());
   using Answer = pb::StoreCopyAnswer;
+  const Answer::Answer if_lagging = offer.needed() ? Answer::ELSEWHERE : Answer::LATER;
   Answer reply;
-  reply.set_answer(local_store_.has_whole_copy(id)                                  ? Answer::HAS_IT
-                   : !offer.needed() && !has_time()                                 ? Answer::LATER
-                   : local_store_.room() < offer.size() + offer.leave_free()        ? Answer::NO_ROOM
-                   : std::ssize(accepted_) >= kMostAccepted * peers_.self().threads ? Answer::ELSEWHERE
-                                                                                    : Answer::SEND_IT);
-  if (reply.answer() == Answer::SEND_IT) accepted_[id] = now();
+  reply.set_answer(local_store_.has_whole_copy(id)                                 ? Answer::HAS_IT
+                   : local_store_.room() < offer.size() + offer.leave_free()       ? Answer::NO_ROOM
+                   : std::ssize(accepted) >= kMostAccepted * peers_.self().threads ? if_lagging
+                                                                                   : Answer::SEND_IT);
+  if (reply.answer() == Answer::SEND_IT) accepted[id] = now();
   return reply;
 }
-
-bool CopySender::has_time() const { return !throttle_.has_jobs() && !cores_are_busy(); }
 
 bool CopySender::is_needed(const BlockId& id) const {
   const auto until = needed_until_.find(id.bucket);
@@ -122,16 +121,19 @@ bool CopySender::is_needed(const BlockId& id) const {
 void CopySender::dispatch() {
   for (;;) {
     while (const auto id = take_next()) {
-      ++underway_;
-      scope_.spawn([this, id = *id] {
-        const auto outcome = capture([&] { return send(id); });
-        if (outcome && outcome.value() == Outcome::later) {
+      const bool needed = is_needed(*id);
+      ++underway_[needed];
+      scope_.spawn([this, needed, id = *id] {
+        const auto outcome = capture([&] { return needed ? send(id) : send_until_needed(id); });
+        if (outcome && outcome.value() == Outcome::now_needed) {
+          line_[id.bucket].push_front(id);
+        } else if (outcome && outcome.value() == Outcome::later) {
           changed_.wait_for(kAskAgainAfter, [&, was = is_needed(id)] { return is_needed(id) > was; });
           line_[id.bucket].push_back(id);
         } else {
           owed_.erase(id);
         }
-        --underway_, ++news_;
+        --underway_[needed], ++news_;
         changed_.notify();
       });
     }
@@ -141,16 +143,31 @@ void CopySender::dispatch() {
 }
 
 std::optional<BlockId> CopySender::take_next() {
-  if (line_.empty() || (underway_ > 0 && memory_is_short())) return std::nullopt;
-  auto bucket =
-      std::ranges::find_if(line_, [this](const auto& one) { return is_needed(one.second.front()); });
-  const bool needed = bucket != line_.end();
-  if (needed ? underway_ >= kNeededAtOnce : underway_ >= kAtOnce || !has_time()) return std::nullopt;
-  if (!needed) bucket = line_.begin();
+  const auto may_set_out = [this](const auto& entry) {
+    const bool needed = is_needed(entry.second.front());
+    return underway_[needed] < (memory_is_short() ? 1 : needed ? kNeededAtOnce : kAtOnce);
+  };
+  auto bucket = std::find_if(line_.upper_bound(last_bucket_), line_.end(), may_set_out);
+  if (bucket == line_.end()) bucket = std::ranges::find_if(line_, may_set_out);
+  if (bucket == line_.end()) return std::nullopt;
+  last_bucket_ = bucket->first;
   const BlockId id = std::move(bucket->second.front());
   bucket->second.pop_front();
   if (bucket->second.empty()) line_.erase(bucket);
   return id;
+}
+
+// Bytes that are on their way cannot change their class, and its least share may take a minute over them.
+CopySender::Outcome CopySender::send_until_needed(const BlockId& id) {
+  const InClass in_class(TrafficClass::upload);
+  Outcome outcome = Outcome::now_needed;
+  const auto await_need = [&] {
+    changed_.wait([&] { return is_needed(id); });
+    sleep_for(kTimeToArrive);
+    probe("store.second_copy_hurried");
+  };
+  race({[&] { outcome = send(id); }, await_need}).value();
+  return outcome;
 }
 
 CopySender::Outcome CopySender::send(const BlockId& id) {
@@ -182,7 +199,7 @@ CopySender::Outcome CopySender::send_to(const Member& worker, const BlockId& id,
   pb::StoreOfferCopy offer;
   *offer.mutable_block() = to_message(id);
   offer.set_size(size);
-  offer.set_needed(is_needed(id));
+  offer.set_needed(!yields(traffic_class()));
   offer.set_leave_free(offer.needed() ? 0 : block_writer_.promised_room());
   const auto answer = peers_.call_until_lost<pb::StoreCopyAnswer>(worker, offer, kOfferTimeout)->answer();
   if (answer == pb::StoreCopyAnswer::HAS_IT) return Outcome::done;
@@ -202,7 +219,6 @@ CopySender::Outcome CopySender::send_to(const Member& worker, const BlockId& id,
       if (const auto shorter = compact(copy.bytes.view())) copy.bytes = *shorter, request.set_compact(true);
     });
   }
-  const InClass in_class(offer.needed() ? TrafficClass::solve : TrafficClass::upload);
   if (peers_.call_until_lost<pb::StoreWritten>(worker, request, kWriteTimeout, copy.bytes)->busy())
     return Outcome::later;
   probe("store.second_copy_sent");

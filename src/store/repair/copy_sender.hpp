@@ -1,29 +1,28 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "store/remote/block_writer.hpp"
 #include "store/remote/inventory.hpp"
-#include "store/repair/maintenance_throttle.hpp"
 
 namespace farsolve::store {
 
 // Sends the second copies of the blocks whose only copy is on this disk, each to a worker at another site.
 //
 //   1. It only adds, and nothing counts on it: whoever needs two copies takes an inventory afterwards.
-//   2. Unless a bucket's copies are needed, none sets out while either end has a job or busy cores, and on
-//   the
-//      links they yield to all other traffic.
+//   2. Copies go in the uploads' class, and in the solves' once their bucket's are needed. A needed one waits
+//      for none of the others, at either end.
 //   3. A block goes where a put would send it, and is offered first. So to ask again costs no bytes.
 //   4. What it owes is only in memory. After a restart, or if it gives a block up, a repair scanner asks
 //   again.
 //
 // A copy that is on its way is never sent elsewhere for being slow: on a slow link all are, and substitutes
-// would add to that. But a worker that lags turns offers away.
+// would add to that. But a worker that lags puts offers off, and turns away those that are needed.
 class CopySender {
  public:
   CopySender(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& local_store,
-             const BlockWriter& block_writer, const MaintenanceThrottle& throttle);
+             const BlockWriter& block_writer);
 
   // Never waits.
   void owe(const BlockId& id);
@@ -38,14 +37,16 @@ class CopySender {
   void order(const Member& holder, pb::StoreSendCopies request);
 
  private:
-  enum class Outcome { done, later, elsewhere };
+  enum class Outcome { done, later, elsewhere, now_needed };
+  template <class T>
+  using ByNeed = std::array<T, 2>;  // of the copies that are not needed, and of those that are
 
   pb::StoreCopiesLeft take_order(const pb::StoreSendCopies& request);
   pb::StoreCopyAnswer consider(const pb::StoreOfferCopy& offer);
-  bool has_time() const;
   bool is_needed(const BlockId& id) const;
   [[noreturn]] void dispatch();
   std::optional<BlockId> take_next();
+  Outcome send_until_needed(const BlockId& id);
   Outcome send(const BlockId& id);
   // Throws Failure if that worker does not take it.
   Outcome send_to(const Member& worker, const BlockId& id, Bytes size);
@@ -54,12 +55,12 @@ class CopySender {
   Peers& peers_;
   LocalStore& local_store_;
   const BlockWriter& block_writer_;
-  const MaintenanceThrottle& throttle_;
   std::set<BlockId> owed_;                           // those in `line_`, and those under way
   std::map<std::string, std::deque<BlockId>> line_;  // by bucket; none is empty
   std::map<std::string, Instant> needed_until_;      // likewise
-  std::map<BlockId, Instant> accepted_;              // offers whose copies have not arrived here
-  Index underway_ = 0;
+  ByNeed<std::map<BlockId, Instant>> accepted_;      // offers whose copies have not arrived here
+  std::string last_bucket_;                          // they take turns
+  ByNeed<Index> underway_{};
   Index news_ = 0;
   Signal changed_;
   std::vector<Rpc::Registration> services_;

@@ -56,6 +56,8 @@ Result<pb::StoreSent> Repairer::order(const BlockId& id, const Inventory& invent
   if (!ring.empty()) repairers.push_back(ring[checksum(id.digest) % ring.size()]);
   repairers.push_back(&peers_.self());
 
+  const bool is_last_copy = health.tolerance() <= 0;
+  const InClass in_class(pace == Pace::throttled && !is_last_copy ? TrafficClass::upkeep : traffic_class());
   pb::StoreRepair request;
   *request.mutable_block() = to_message(id);
   request.set_throttled(pace == Pace::throttled);
@@ -67,7 +69,7 @@ Result<pb::StoreSent> Repairer::order(const BlockId& id, const Inventory& invent
   Result<pb::StoreSent> reply = pb::StoreSent();
   for (const Member* repairer : repairers) {
     if (peers_.is_silent(*repairer)) continue;
-    reply = peers_.call_while_heard<pb::StoreSent>(*repairer, request, kRepairTimeout);
+    reply = peers_.call_while_heard<pb::StoreSent>(*repairer, request, patience(kRepairTimeout));
     if (reply || reply.error().code != Code::unavailable) break;
   }
   return reply;

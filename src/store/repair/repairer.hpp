@@ -34,7 +34,7 @@ class Repairer {
   Fetcher& fetcher_;
   BlockWriter& block_writer_;
   const MaintenanceThrottle& throttle_;
-  Semaphore throttled_turns_{1};
+  Semaphore throttled_turns_{1, 1};
   Semaphore turns_{3};
   Rpc::Registration service_;
 };

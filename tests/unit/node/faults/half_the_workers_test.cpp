@@ -1,7 +1,7 @@
 // One site has three of the six workers, and is lost with the only copies of some parts.
 
-#include "core/busy_cores.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/second_copies.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -13,7 +13,7 @@ TEST(HalfOfTheWorkers, AskForTheLostPartsOfAnUnacknowledgedJob) {
   Cluster cluster(1, 3);
   cluster.settings.defer_parity_from_n = 0;
   cluster.settings.defer_parity_s = 0;
-  cores_are_busy = [] { return true; };  // so no second copy is sent before it is needed
+  cluster.world.links().set_filter(world::PutsOffSecondCopies());
   cluster.run([&] {
     for (const std::string name : {"b2", "b3", "c2", "c3", "d2", "d3"}) {
       cluster.world.node(name).crash();
@@ -42,7 +42,6 @@ TEST(HalfOfTheWorkers, AskForTheLostPartsOfAnUnacknowledgedJob) {
     EXPECT_TRUE(cluster.result("b1", "job"));
     EXPECT_TRUE(world::eventually([&] { return !job().has_provisional(); }));
   });
-  cores_are_busy = [] { return false; };
 }
 
 }  // namespace

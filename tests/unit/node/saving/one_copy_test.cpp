@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "control/etcd/keys.hpp"
-#include "core/busy_cores.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/second_copies.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -14,18 +14,17 @@ namespace {
 using testing::Each;
 using Names = std::vector<std::string>;
 
-// The cores are busy, so no second copy is sent before it is needed.
+// No second copy is taken before it is needed.
 class OneCopy : public testing::Test {
  protected:
   OneCopy() {
     system.submission.rereadable = true;
     system.submission.options.set_method(pb::LOW_RANK);
     cluster.settings.defer_parity_from_n = 0;
-    cores_are_busy = [] { return true; };
+    cluster.world.links().set_filter(world::PutsOffSecondCopies());
   }
-  ~OneCopy() override {
-    cores_are_busy = [] { return false; };
-  }
+
+  void take_second_copies() { cluster.world.links().set_filter({}); }
 
   void send(const std::vector<Part>& parts) {
     const auto send_all = [&](Worker& worker) {
@@ -97,7 +96,7 @@ class OneCopy : public testing::Test {
 TEST_F(OneCopy, IdleWorkersSendEachSecondCopyOnceAndEvenlyToTheOtherSites) {
   system = System("job", 2560, 1, "dam");
   for (Part& part : system.parts) part.home = part.index % 2 == 0 ? "b1" : "b2";
-  cores_are_busy = [] { return false; };
+  take_second_copies();
   cluster.run([&] {
     send(system.parts);
     sleep_for(Seconds(60));
@@ -131,15 +130,43 @@ TEST_F(OneCopy, AHomeThatHasRestartedIsRemindedOfItsSecondCopies) {
     cluster.world.node("c2").restart();
     sleep_for(Seconds(60));
     EXPECT_THAT(copies(), Each(1));
-    cores_are_busy = [] { return false; };
+    take_second_copies();
     EXPECT_TRUE(world::eventually([&] { return std::ranges::min(copies()) == 2; }));
   });
 }
 
-TEST_F(OneCopy, NoSecondCopySetsOutDuringTheSolveAndTheAcknowledgementWaitsForAll) {
+TEST_F(OneCopy, SecondCopiesSetOutBesideTheSolve) {
   cluster.run([&] {
     start_and_await_factoring();
-    cores_are_busy = [] { return false; };
+    take_second_copies();
+    while (passes("store.second_copy_sent") == 0) sleep_for(Seconds(0.01));
+    EXPECT_EQ(job().state(), pb::RUNNING);
+  });
+}
+
+TEST_F(OneCopy, TheAcknowledgementDoesNotWaitForCopiesThatCrawlInTheUploadsClass) {
+  // Such a copy never arrives, and nobody hears of that: it is taken for a message that has no listener.
+  cluster.world.links().set_filter([](const Address&, const Address&, Packet& packet) {
+    constexpr char kRequestOfAnUpload = 0x22, kOneWay = 1;
+    if (world::request_in<pb::StoreWrite>(packet) && packet.header[0] == kRequestOfAnUpload)
+      packet.header[0] = kOneWay;
+    return true;
+  });
+  cluster.run([&] {
+    start();
+    await_ending();
+    EXPECT_EQ(passes("store.second_copy_sent"), 0);
+    const Instant ended_at = now();
+    while (job().has_provisional()) sleep_for(Seconds(0.01));
+    EXPECT_LT(now() - ended_at, Seconds(10));
+    EXPECT_GT(passes("store.second_copy_hurried"), 0);
+    EXPECT_THAT(copies(), Each(2));
+  });
+}
+
+TEST_F(OneCopy, TheAnswerWaitsForNoSecondCopyAndTheAcknowledgementWaitsForAll) {
+  cluster.run([&] {
+    start_and_await_factoring();
     while (job().progress().phase() != "refining") sleep_for(Seconds(0.01));
     EXPECT_EQ(passes("store.second_copy_sent"), 0);
     await_ending();
