@@ -18,9 +18,11 @@ constexpr double kMostStretch = 1.1;
 // Of a window that yields: room for the time that a grant takes to leave, and for the polling.
 constexpr double kYieldingStretch = 1.2;
 constexpr Seconds kYieldingQueue{0.008};
-constexpr double kCrawl = 500e3;    // bytes a second
-constexpr double kRecovery = 1.05;  // in a round, after a loss
-constexpr double kMostGrowth = 4;   // in a round trip
+constexpr Seconds kQueueOfOthers{0.14};
+constexpr double kFastShare = 400e6;  // bytes a second
+constexpr double kCrawl = 500e3;      // bytes a second
+constexpr double kRecovery = 1.05;    // in a round, after a loss
+constexpr double kMostGrowth = 4;     // in a round trip
 // Of a window that is not used. Others may have taken the link meanwhile.
 constexpr Seconds kHalfLife{3};
 // Holding back leaves so much of the believed distance unfilled, and lasts a little longer for the clocks'
@@ -74,6 +76,16 @@ Seconds Window::round_trip_to_fill(Instant now) const {
   return may_be_starved() && since < distance_.shortest_of_late() ? distance : target();
 }
 
+// N windows that yield keep a queue of N·α/C among themselves, which every step of a solve waits in. So their
+// α is small where their share is, and is whole only in a queue as long as others keep.
+Bytes Window::alpha_at(Bytes in_flight, Seconds taken) const {
+  if (!yields()) return alpha();
+  const double for_speed = std::sqrt(double(in_flight) / std::max(taken, kNear).count() / kFastShare);
+  const double for_least_share = (taken - target()) / kQueueOfOthers;
+  return std::max(kLeastOnSlowLink,
+                  Bytes(double(alpha()) * std::min(1.0, std::max(for_speed, for_least_share))));
+}
+
 void Window::note(const Sample& sample, Instant now) {
   const Seconds aimed_at = target();
   const bool kept_a_queue = may_keep_a_queue();
@@ -88,7 +100,7 @@ void Window::note(const Sample& sample, Instant now) {
     return double(sample.in_flight) * (target / std::max(taken, target / kMostGrowth)) + double(more);
   };
   const auto fitting = [&](Seconds taken) {
-    return std::min(by_rule(taken, target(), alpha()),
+    return std::min(by_rule(taken, target(), alpha_at(sample.in_flight, taken)),
                     by_rule(taken, kMostStretch * shared_target(),
                             alpha_for(best_bytes_per_s_ * double(alpha()) / kLeast)));
   };

@@ -57,6 +57,7 @@ class Window {
  private:
   bool yields() const { return manner_ == Manner::yields || manner_ == Manner::trails; }
   Bytes alpha() const { return manner_ == Manner::trails ? kLeast / 4 : yields() ? kLeast / 2 : kLeast; }
+  Bytes alpha_at(Bytes in_flight, Seconds taken) const;
   Seconds shared_target() const;
   bool may_keep_a_queue() const;
   bool may_be_starved() const;

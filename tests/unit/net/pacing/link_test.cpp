@@ -236,6 +236,29 @@ TEST(Pacing, BackgroundTrafficMakesWayForBulkAndForKernelsButNeverStops) {
   EXPECT_NEAR(link.run(3).shares.front(), 0.01, 0.008);
 }
 
+TEST(Pacing, UploadsFillASlowOrCrowdedLinkWithAShortQueue) {
+  for (const auto& [mbit, processes] : {std::pair{50, 2}, {50, 4}, {2000, 64}}) {
+    Bottleneck link(mbit, Seconds(0.03));
+    link.add(2, processes, Window::Manner::yields);
+    link.run(5);
+    const auto outcome = link.run(5);
+    EXPECT_GT(outcome.use, 0.95) << mbit << " " << processes;
+    EXPECT_LT(outcome.longest_wait.count(), 0.045) << mbit << " " << processes;
+  }
+}
+
+TEST(Pacing, BesideASolveThatFillsALinkUploadsAndUpkeepKeepTheirLeastShares) {
+  Bottleneck link(1000, Seconds(0.04));
+  link.add(2, 1, Window::Manner::yields);
+  link.add(2, 1, Window::Manner::trails);
+  link.add(8);
+  link.run(5);
+  const auto outcome = link.run(10);
+  EXPECT_NEAR(outcome.shares[0] * link.bytes_per_s, 1e6, 0.1e6);
+  EXPECT_NEAR(outcome.shares[1] * link.bytes_per_s, 0.5e6, 0.05e6);
+  EXPECT_GT(outcome.shares[2], 0.97);
+}
+
 TEST(Pacing, SilentPeersThatHoldTheWholeWindowHoldUpNobodyElse) {
   Bottleneck link(1000, Seconds(0.04));
   Process& process = link.add(4);
