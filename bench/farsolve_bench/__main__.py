@@ -166,7 +166,7 @@ def add_many_jobs(commands: Commands) -> None:
     many.add_argument("--matrices", type=Path, help="where they go, if --scratch has no room for them")
     many.add_argument("--xhpl", type=Path, help="compare with one HPL run in each site, side by side")
 
-    busy = command(commands, "beside-uploads", "other users' jobs while uploads fill the links", cluster_options,
+    busy = command(commands, "beside-uploads", "other jobs while uploads fill the links", cluster_options,
                    lambda asked: beside_uploads.benchmark(Case.of(asked)))
     busy.add_argument("--n", type=int, default=Case.n, help="of each upload")
 
