@@ -51,6 +51,9 @@ By reading, they could wait for copies that crawled in the background class: the
 Now the two kinds have places of their own, and a crawling copy is sent again 2 s after it comes to be needed. Those 2 s may be what the acknowledgement lost. The wait for an idle worker is gone too, since a busy cluster has none.
 So a job's second copies now take up to the uploads' least share from its own solve. That cost has not been measured at full size.
 
+**What the simulation found.** With second copies sent beside the solve, a job that was not acknowledged lost two workers for good, and still had every part. But those two held its manifest, which had only two copies ([1240](1240-the-solve-starts-on-one-copy.md)).
+Its client had left, so its id came free. The manifest now gets its parity at the commit, as b does, beside the look for the parts. What that adds to a commit on 256 machines is not measured.
+
 **What is left.**
 
 - An acknowledgement's parity is in the solves' class, and is bulk. Beside that of two matrices of 200 MB and their dense solves, a load case took 17 s before and 21 after. It needs a class between solves and uploads.

@@ -188,9 +188,9 @@ class InputCheck {
     return array;
   }
 
+  // With parity from the start, as b: or its loss could end a job whose parts are all there.
   pb::Blob put_manifest(const std::string& bucket, const Buffer& bytes) {
-    const auto redundancy = only_starts() ? store::Redundancy::two_copies : store::Redundancy::full;
-    return store_.put_blob(bucket, bytes, nullptr, store::Precedence::usual, redundancy).value();
+    return store_.put_blob(bucket, bytes).value();
   }
 
   // Whether the silent workers, with twice as many parts each as any other, would hold so many.

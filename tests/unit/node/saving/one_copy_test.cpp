@@ -135,6 +135,17 @@ TEST_F(OneCopy, AHomeThatHasRestartedIsRemindedOfItsSecondCopies) {
   });
 }
 
+TEST_F(OneCopy, TheManifestHasItsParityFromTheCommitOn) {
+  cluster.run([&] {
+    start();
+    const auto found = cluster.at(
+        via, [](Worker& worker) { return worker.store().inventory(bucket_name("manifest", "job")); });
+    ASSERT_EQ(found->size(), 1u);
+    EXPECT_TRUE(found->front().protected_fully);
+    EXPECT_THAT(copies(), Each(1));
+  });
+}
+
 TEST_F(OneCopy, SecondCopiesSetOutBesideTheSolve) {
   cluster.run([&] {
     start_and_await_factoring();
