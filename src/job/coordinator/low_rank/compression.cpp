@@ -26,6 +26,8 @@ constexpr Seconds kLateMargin{0.7}, kBetweenLooks{0.1};
 // If there are workers to spare, the coordinator is the first of them.
 constexpr double kCoordinatorsShare = 0.45;
 constexpr double kMoreForQuickest = 0.2;
+// Of a strip: so much of its share must be left, for a worker to get one because it has the rows.
+constexpr double kLeastRoom = 0.5;
 // For a worker whose call has failed.
 constexpr Seconds kTimeToGiveUp{0.5};
 // With so many workers there are so many patches that both holders of one are often paused.
@@ -42,6 +44,19 @@ std::vector<double> shares_of(const std::vector<lu::WorkerSlot>& worker_slots,
     shares.push_back(slot.threads > 0 ? (read[slot.site] + 1) * double(slot.threads) / threads[slot.site]
                                       : 0);
   return shares;
+}
+
+// By strip: who reads most of its rows. A coded part has many of them, which then need not travel.
+std::vector<WorkerId> main_readers(const Tiling& tiling, const DistributedMatrix& matrix) {
+  std::vector<WorkerId> readers;
+  for (Index strip = 0; matrix.shape().is_coded() && strip < tiling.blocks(); ++strip) {
+    std::map<WorkerId, Index> rows;
+    for (const Index row : std::span(tiling.rows).subspan(tiling.starts[strip], tiling.width(strip)))
+      ++rows[matrix.parts()[matrix.shape().part_of(row)].readers[0]];
+    readers.push_back(
+        std::ranges::max_element(rows, {}, [](const auto& entry) { return entry.second; })->first);
+  }
+  return readers;
 }
 
 // Only a little, since a pace changes within a minute.
@@ -108,6 +123,7 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
   const bool may_go_dense = scheduler::may_go_dense(job_journal_.job());
   fine_layout_ = surviving_fine_layout(worker_group_.surviving(), recovered_.with_analysis, tiling.blocks());
   if (needed) {
+    main_readers_ = main_readers(tiling, matrix_);
     holders_ = able_ = likely_holders(tiling.blocks());
     if (std::ssize(recovered_.strip_holders) < tiling.blocks()) {
       job_journal_.begin_activity("compressing the matrix");
@@ -204,12 +220,20 @@ Holders Compression::deal_strips(Index blocks, const std::set<Index>& strips, In
   std::vector<Index> dealt(worker_group_.size());
   for (const auto& [strip, gatherer] : recovered_.gatherers)
     dealt[gatherer] += !recovered_.strip_holders.contains(strip);
+  const double strips_per_share = double(blocks) / std::reduce(shares.begin(), shares.end());
+  const auto has_room = [&](WorkerId worker) {
+    return double(dealt[worker]) + kLeastRoom <= shares[worker] * strips_per_share &&
+           !worker_group_.is_lost(worker);
+  };
   Holders chosen;
   for (const Index strip : strips) {
     if (const auto held = recovered_.strip_holders.find(strip); held != recovered_.strip_holders.end()) {
       chosen.push_back(held->second);
     } else if (const auto begun = recovered_.gatherers.find(strip); begun != recovered_.gatherers.end()) {
       chosen.push_back({begun->second});
+    } else if (!main_readers_.empty() && has_room(main_readers_[strip])) {
+      chosen.push_back({main_readers_[strip]});
+      ++dealt[main_readers_[strip]];
     } else {
       chosen.push_back({std::ranges::min(workers, {}, [&](WorkerId worker) {
         return std::pair(double(dealt[worker] + 1) / shares[worker], worker == worker_group_.self());

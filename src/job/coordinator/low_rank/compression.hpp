@@ -58,6 +58,7 @@ class Compression {
   const Checkpoint& checkpoint_;
   const RecoveredState& recovered_;
   std::vector<double> paces_ = std::vector<double>(worker_group_.size());
+  std::vector<WorkerId> main_readers_;  // by strip, of a coded matrix
   Holders holders_;
   Holders able_;                           // those of the holders that have not failed
   std::map<Index, wire::MadeStrip> made_;  // by strip

@@ -39,7 +39,8 @@ void CodedRunReader::read(const matrix::Part& part, Order order, std::vector<Wan
   take_kept(*request);
   if (!request->is_done()) {
     queue.waiting.push_back(request), queue.last_asked = now();
-    const std::shared_ptr<void> leave(nullptr, [&](void*) { queue.waiting.remove(request); });
+    const std::shared_ptr<void> leave(nullptr,
+                                      [&](void*) { queue.waiting.remove(request), changed_.notify(); });
     if (!std::exchange(queue.is_served, true)) scope_.spawn([this, part] { serve(part); });
     changed_.notify();
     changed_.wait([&] { return request->is_done(); });
@@ -106,9 +107,11 @@ void CodedRunReader::serve(const matrix::Part& part) {
                                    : "low_rank.decoded_part_for_one_strip");
     Requests requests = queue.waiting;
     const std::shared_ptr<Request> ahead = requests.emplace_back(rows_to_sketch_ahead(part.index));
+    // It may be waiting for slabs of a worker that is gone, while the other parts wait for their turns.
     const Status status =
-        capture([&] { with_entry(rows_.shape().dtype, [&]<class E>(E) { decode<E>(part, requests); }); });
-    if (!status) queue.has_sketched_ahead &= ahead->rows.empty();
+        race({[&] { with_entry(rows_.shape().dtype, [&]<class E>(E) { decode<E>(part, requests); }); },
+              [&] { changed_.wait([&] { return queue.waiting.empty(); }); }});
+    if (!ahead->rows.empty() && !ahead->rows[0].runs) queue.has_sketched_ahead = false;
     for (const auto& request : requests) {
       if (!status) request->failure = status.error();
       if (!status || request == ahead || request->order.samples > 0 || !request->is_done()) continue;

@@ -133,6 +133,18 @@ TEST_F(CodedRunReaderTest, ARequestThatIsGivenUpCostsTheOthersNothing) {
   EXPECT_EQ(source_->decodings, 1);
 }
 
+TEST_F(CodedRunReaderTest, StopsADecodingThatNobodyWaitsFor) {
+  with_reader(kGiB, [&] {
+    race({[&] { ask(0, kFirst); }, [] { sleep_for(kDecoding / 100); }}).value();
+    sleep_for(kDecoding / 100);
+    const Instant began = now();
+    ask(1, kFirst);
+    EXPECT_GE(now() - began, kDecoding);  // it began anew
+    ask(2, kFirst);
+  });
+  EXPECT_EQ(source_->decodings, 2);
+}
+
 TEST_F(CodedRunReaderTest, AFailedDecodingFailsItsRequestsAndNoLaterOnes) {
   with_reader(kGiB, [&] {
     source_->fails = true;
