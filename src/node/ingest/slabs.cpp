@@ -13,6 +13,7 @@
 #include "node/ingest/upload_class.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
+#include "node/pieces/even_homes.hpp"
 #include "node/pieces/homes.hpp"
 
 namespace farsolve::node {
@@ -42,9 +43,12 @@ void check_has_own_matrix(const pb::Job& job) {
 }
 
 std::vector<Index> homes_of_strips(const Directory& directory, const std::string& bucket,
-                                   const pb::Upload& upload, const Settings& settings) {
-  const Bytes raw_size = upload.n() * parts_of(upload).row_size();
-  return deal_to_team(directory.workers(), in_strips(bucket, upload.coding().strips(), raw_size), settings);
+                                   const codec::Cut& cut, const Settings& settings) {
+  const Bytes raw_size = cut.n() * cut.n() * entry_bytes(cut.dtype());
+  std::vector<Index> rows;
+  for (Index strip = 0; strip < cut.strips(); ++strip) rows.push_back(std::ssize(cut.rows().cluster(strip)));
+  return even_homes(deal_to_team(directory.workers(), in_strips(bucket, cut.strips(), raw_size), settings),
+                    rows);
 }
 
 // Giving room back takes a call to every worker and a write of the job. So it is done after a few slabs, and
@@ -96,8 +100,9 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
       if (!to.listed.has_coding()) throw Failure(begun_again(of.job_id));
       if (to.listed.coding().cut_sha256() == digest) cut_relay_.announce(bytes, parts.n, parts.dtype);
     }
+    const auto in_force = to.listed.coding().cut_sha256() == digest ? learned->cut : cut_in(to);
     CutPlan plan{to.listed.coding().cut_sha256(), takers(members_),
-                 homes_of_strips(members_, to.bucket("matrix"), to.listed, settings_)};
+                 homes_of_strips(members_, to.bucket("matrix"), *in_force, settings_)};
     if (has_one_copy(to.job, to.listed))
       plan.room_of_sites = room_of_sites(plan.homes, plan.endpoints, parts);
     for (auto& [site, room] : plan.room_of_sites) room = room * to.listed.coding().strips() / parts.count();
@@ -127,6 +132,14 @@ Error Uploads::without_cut(const Admitted& in, const Error& problem) {
   if (problem.code != Code::not_found) return {Code::unavailable, problem.message};
   if (in.job.state() == pb::UPLOADING) probe("node.cut_lost"), abort(in.job.id(), in.upload.number).value();
   return error(Code::not_found, "The cut of job {} is lost.", in.job.id());
+}
+
+std::shared_ptr<const codec::Cut> Uploads::cut_in(const Admitted& in) {
+  const pb::Upload& upload = in.listed;
+  const auto read = capture([&] {
+    return matrix::read_cut(store_, in.bucket("matrix"), upload.coding(), upload.n(), upload.dtype());
+  });
+  return read ? read.value() : throw Failure(without_cut(in, read.error()));
 }
 
 // The upload goes on claiming raw room for the slabs that no worker reports.
@@ -164,20 +177,16 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     const Admitted to = admit_slab(slab, cut_sha256);
     const pb::Upload& upload = to.listed;
     const std::string bucket = to.bucket("matrix");
-    const auto read = capture(
-        [&] { return matrix::read_cut(store_, bucket, upload.coding(), upload.n(), upload.dtype()); });
-    if (!read) throw Failure(without_cut(to, read.error()));
-    const std::shared_ptr<const codec::Cut>& cut = read.value();
+    const std::shared_ptr<const codec::Cut> cut = cut_in(to);
     check_index(slab.index, cut->slabs());
     const InClass in_class(class_of_upload(to.upload.parts, to.job));
     if (slab.index == cut->slabs() - 1) job::wait_while_held(slab.job_id, "last-slab", members_.self().name);
     check_bytes(slab, "A");
 
     const std::vector<Member> workers = takers(members_);
-    const std::vector<Index> homes = homes_of_strips(members_, bucket, upload, settings_);
+    const std::vector<Index> homes = homes_of_strips(members_, bucket, *cut, settings_);
     const auto chosen = std::ranges::find(workers, slab.home, &Member::name);
-    const Member& home =
-        chosen != workers.end() ? *chosen : workers[homes[cut->strip_of(slab.index) % homes.size()]];
+    const Member& home = chosen != workers.end() ? *chosen : workers[homes[cut->strip_of(slab.index)]];
     const Bytes matrix_size = upload.n() * to.upload.parts.row_size();
     greeter_.note_part(workers, members_.self().name, matrix_size);
 

@@ -248,6 +248,7 @@ class Uploads {
   bool takes_slabs(const pb::Job& job, const pb::Upload& upload) const;
   Admitted admit_slab(const Part& slab, const Digest& cut);
   void give_back_room(const Admitted& to, const codec::Cut& cut);
+  std::shared_ptr<const codec::Cut> cut_in(const Admitted& in);
   Error without_cut(const Admitted& in, const Error& problem);
 
   std::vector<Index> missing_model_parts(const pb::Job& job);
