@@ -57,6 +57,28 @@ void Changes::flatten(std::span<const pb::PatchListing> listings) {
   }
 }
 
+Changes Changes::within(std::vector<Index> columns) const {
+  require(within_.empty() && !columns.empty(), "a window has some of all the columns");
+  Changes some = *this;
+  some.cols_.clear();
+  std::ranges::set_intersection(cols_, columns, std::back_inserter(some.cols_));
+  for (Layer& layer : some.layers_) {
+    const std::vector<Index> own_cols = std::exchange(layer.own_cols, {}),
+                             places = std::exchange(layer.places, {});
+    for (std::size_t k = 0; k < places.size(); ++k) {
+      const auto kept = std::ranges::equal_range(some.cols_, cols_[places[k]]);
+      if (!kept.empty())
+        layer.own_cols.push_back(own_cols[k]), layer.places.push_back(kept.begin() - some.cols_.begin());
+    }
+  }
+  some.within_ = std::move(columns);
+  return some;
+}
+
+Index Changes::place_of(Index column) const {
+  return within_.empty() ? column : std::ranges::lower_bound(within_, column) - within_.begin();
+}
+
 std::vector<Member> Changes::holders_of(const Layer& layer, Index block) const {
   std::vector<Member> holders;
   for (Index k = 2 * block; k < std::min(2 * block + 2, std::ssize(layer.holders)); ++k) {
@@ -68,7 +90,8 @@ std::vector<Member> Changes::holders_of(const Layer& layer, Index block) const {
 ChangedEntries Changes::fetch(std::span<const Index> rows) const {
   ChangedEntries entries{Buffer::allocate(std::ssize(rows) * std::ssize(cols_) * numbers_ * kNumberBytes)};
   std::ranges::set_intersection(rows, rows_, std::back_inserter(entries.whole_rows));
-  entries.of_whole_rows = Buffer::allocate(std::ssize(entries.whole_rows) * n_ * numbers_ * kNumberBytes);
+  entries.of_whole_rows =
+      Buffer::allocate(std::ssize(entries.whole_rows) * row_length() * numbers_ * kNumberBytes);
 
   Errands errands;
   for (Index i = 0; i < std::ssize(entries.whole_rows); ++i) {
@@ -104,6 +127,9 @@ void Changes::run(const Layer& layer, Index part, const Errand& errand, const Ch
   request.set_dtype(layer.parts.dtype);
   request.set_width(side.width);
   for (const auto& [row, i] : errand.rows) request.add_rows(row - side.first_row(part));
+  const Index length = place_of(side.width);  // of a row of R
+  if (is_of_rows && length == 0) return;
+  if (is_of_rows && length < side.width) assign(request.mutable_entries(), std::span(within_).first(length));
   if (!is_of_rows && std::ssize(layer.own_cols) < side.width)
     assign(request.mutable_entries(), layer.own_cols);
   // Nearly every worker has all of a small block.
@@ -117,7 +143,7 @@ void Changes::run(const Layer& layer, Index part, const Errand& errand, const Ch
       from += count * numbers_;
     };
     for (const auto& [row, i] : errand.rows) {
-      if (is_of_rows) take(entries.of_whole_rows, i * n_, side.width);
+      if (is_of_rows) take(entries.of_whole_rows, i * row_length(), length);
       for (Index k = 0; !is_of_rows && k < std::ssize(layer.places); ++k)
         take(entries.in_cols, i * std::ssize(cols_) + layer.places[k], 1);
     }
@@ -130,9 +156,10 @@ void Changes::cross(std::span<const Index> rows, const ChangedEntries& entries) 
   for (Index i = 0; i < std::ssize(entries.whole_rows); ++i) {
     const Index row = entries.whole_rows[i], place = std::ranges::lower_bound(rows, row) - rows.begin();
     const auto from = entries.in_cols.as<const double>().begin() + place * std::ssize(cols_) * numbers_;
-    const auto to = entries.of_whole_rows.as<double>().begin() + i * n_ * numbers_;
+    const auto to = entries.of_whole_rows.as<double>().begin() + i * row_length() * numbers_;
     for (const Layer& layer : std::span(layers_).subspan(row_origins_.at(row).layer)) {
-      for (const Index k : layer.places) std::copy_n(from + k * numbers_, numbers_, to + cols_[k] * numbers_);
+      for (const Index k : layer.places)
+        std::copy_n(from + k * numbers_, numbers_, to + place_of(cols_[k]) * numbers_);
     }
   }
 }

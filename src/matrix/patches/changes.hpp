@@ -26,6 +26,10 @@ class Changes {
   // Those that the patches name, ascending.
   const std::vector<Index>& rows() const { return rows_; }
   const std::vector<Index>& cols() const { return cols_; }
+  // The same, as if the matrix had only these columns, which ascend. It shares nothing with this.
+  Changes within(std::vector<Index> columns) const;
+  // Where a whole row has its entry in that column.
+  Index place_of(Index column) const;
   // The rows ascend.
   ChangedEntries fetch(std::span<const Index> rows) const;
 
@@ -47,6 +51,7 @@ class Changes {
   };
   using Errands = std::map<std::pair<Index, Index>, Errand>;  // by layer and part
 
+  Index row_length() const { return within_.empty() ? n_ : std::ssize(within_); }
   void flatten(std::span<const pb::PatchListing> listings);
   std::vector<Member> holders_of(const Layer& layer, Index block) const;
   void run(const Layer& layer, Index part, const Errand& errand, const ChangedEntries& entries) const;
@@ -57,6 +62,7 @@ class Changes {
   std::map<std::uint32_t, Member> workers_;
   std::vector<Layer> layers_;
   std::vector<Index> rows_, cols_;
+  std::vector<Index> within_;  // empty for all columns
   std::map<Index, Origin> row_origins_;
 };
 

@@ -1,7 +1,6 @@
 #include "matrix/sources/coded.hpp"
 
 #include <map>
-#include <numeric>
 
 #include "codec/slabs/slab.hpp"
 #include "core/probe.hpp"
@@ -28,13 +27,11 @@ class CodedSource final : public Source {
   const Shape& shape() const override { return shape_; }
   const codec::Cut* cut() const override { return cut_.get(); }
 
-  Buffer read_slab(const Part& part, Index band) const override {
-    validate(is_below(band, cut_->bands()), "a band is in the matrix");
-    return get(slabs_of(part)[band], part);
-  }
-
   void for_each_tile(const Part& part, const TileVisitor& visit, const TileScan& scan) const override {
-    const std::vector<Part> slabs = thinned(slabs_of(part), scan.most_bytes);
+    std::vector<Part> slabs = thinned(slabs_of(part), scan.most_bytes);
+    std::erase_if(slabs, [&](const Part& slab) {
+      return cut_->band_of(slab.index) < scan.first_band || cut_->band_of(slab.index) >= scan.end_band;
+    });
     Index next = 0;
     Signal advanced;
     for_each_index(std::ssize(slabs), kSlabsAtOnce, [&](Index i) {
@@ -44,23 +41,6 @@ class CodedSource final : public Source {
       if (scan.between) scan.between();
       ++next, advanced.notify();
     }).value();
-  }
-
-  Buffer read(const Part& part) const override {
-    std::vector<Index> places(shape_.rows_in(part.index));
-    std::iota(places.begin(), places.end(), 0);
-    return whole_rows(part, places);
-  }
-
-  void scan(const Part& part, Bytes stride, const Scanner& scanner) const override {
-    const Bytes size = shape_.row_size();
-    std::vector<Index> places(shape_.rows_in(part.index));
-    std::iota(places.begin(), places.end(), 0);
-    in_batches(part, places, std::max<Index>(1, stride / size), scanner);
-  }
-
-  void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const override {
-    in_batches(part, rows, 1, scanner);
   }
 
   void read_ahead(const Part& part) const override {
@@ -109,33 +89,6 @@ class CodedSource final : public Source {
              {tile.data, std::size_t(tile.shape.numbers())}});
     };
     slab.decode(show, most_rows).value();
-  }
-
-  // The places ascend.
-  Buffer whole_rows(const Part& part, std::span<const Index> places) const {
-    const Buffer rows = Buffer::allocate(std::ssize(places) * shape_.row_size());
-    const auto take = [&](const Tile& tile) {
-      for (Index i = 0; i < std::ssize(places); ++i)
-        shape_.spread_row(tile, places[i], rows.as<double>().subspan(i * shape_.row_size() / kNumberBytes));
-    };
-    for_each_tile(part, take, {.most_rows = places.back() + 1});
-    return rows;
-  }
-
-  // Shows so many rows at a time, which are consecutive.
-  void in_batches(const Part& part, std::span<const Index> places, Index height,
-                  const Scanner& scanner) const {
-    const Bytes size = shape_.row_size();
-    const Index most = std::max<Index>(1, room_ / size / height) * height;
-    for (Index first = 0; first < std::ssize(places); first += most) {
-      const auto batch = places.subspan(first, std::min(most, std::ssize(places) - first));
-      const auto permit = rows_in_memory_.acquire(std::ssize(batch) * size);
-      const Buffer rows = whole_rows(part, batch);
-      offload(Lane::compute, [&] {
-        for (Index i = 0; i < std::ssize(batch); i += height)
-          scanner(batch[i] * size, rows.slice(i * size, std::min(height, std::ssize(batch) - i) * size));
-      });
-    }
   }
 
   // In any coding.
@@ -193,7 +146,7 @@ class CodedSource final : public Source {
   mutable Bytes kept_bytes_ = 0;
   mutable std::map<std::pair<Index, Digest>, Digest> latest_names_;  // by slab and content
   mutable std::map<Index, std::vector<std::string>> moved_;          // the holders, by strip
-  mutable Semaphore looking_{1}, rows_in_memory_{std::max<Bytes>(1, room_)};
+  mutable Semaphore looking_{1};
 };
 
 }  // namespace

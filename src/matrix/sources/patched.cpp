@@ -1,5 +1,6 @@
 #include "matrix/sources/patched.hpp"
 
+#include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "matrix/patches/changes.hpp"
 
@@ -8,6 +9,8 @@ namespace {
 
 // Entries past this share of the worker's memory are fetched again for each pass.
 constexpr Index kMemoryPerKept = 8;
+// Those of a strip then come in windows of about this share.
+constexpr Index kMemoryPerWindow = 64;
 
 // What is known of one matrix, such as its scales, is found by this name.
 Shape named_for(Shape shape, const pb::PatchedMatrix& patched) {
@@ -24,6 +27,7 @@ class PatchedSource final : public Source {
         holders_(holders),
         shape_(named_for(shape, matrix.patched())),
         root_(std::move(root)),
+        window_size_(std::max<Bytes>(1, reader.directory().self().memory / kMemoryPerWindow)),
         room_(reader.directory().self().memory / kMemoryPerKept) {}
 
   const Shape& shape() const override { return shape_; }
@@ -39,7 +43,7 @@ class PatchedSource final : public Source {
     std::ranges::sort(wanted);
     wanted.erase(std::ranges::unique(wanted).begin(), wanted.end());
     if (wanted.empty()) return;
-    overlays_.merge(fetch(wanted));
+    overlays_.merge(fetch(*changes_, wanted));
     for (const Index part : wanted) room_ -= size_of_overlay(part);
   }
 
@@ -49,18 +53,33 @@ class PatchedSource final : public Source {
 
   void for_each_tile(const Part& part, const TileVisitor& visit, const TileScan& scan) const override {
     if (!shape_.is_coded()) return Source::for_each_tile(part, visit, scan);
-    const Overlay overlay = overlay_of(part);
-    if (overlay.is_empty()) return root_->for_each_tile(part, visit, scan);
-    std::vector<double> numbers;
-    const auto show = [&](const Tile& tile) { visit(compose(overlay, tile, numbers)); };
-    const bool is_stored = stored_rows(part) > 0;
-    if (is_stored) root_->for_each_tile(part, show, scan);
-    const Index rows = std::min(scan.most_rows, shape_.rows_in(part.index));
-    for (Index first = is_stored ? root_->shape().n : 0; first < shape_.n; first += codec::kClusterSize) {
-      offload(Lane::compute, [&] {
-        show({shape_.start(part.index), rows, first, std::min(codec::kClusterSize, shape_.n - first)});
-      });
-      if (scan.between) scan.between();
+    if (!overlays_.contains(part.index)) expect({&part, 1});
+    const codec::Cut& cut = *root_->cut();
+    const Index stored = stored_rows(part) > 0 ? cut.n() : 0;
+    if (const auto kept = overlays_.find(part.index); kept != overlays_.end())
+      return show_window(part, *changes_, kept->second, {scan, stored, shape_.n}, visit);
+    // Neighbours are patched together, so a patch may have gigabytes of one strip.
+    probe("patch.read_strip_in_windows");
+    const Index most_cols = ceil_div(shape_.n, ceil_div(size_of_overlay(part.index), window_size_));
+    const auto start = [&](Index band) { return cut.cols().start(cut.first_cluster(band)); };
+    const auto show = [&](Index first, Index end, const Window& window) {
+      std::vector<Index> columns = shape_.cols.members(first, end);
+      std::optional<Changes> some;
+      offload(Lane::io,
+              [&] { std::ranges::sort(columns), some.emplace(changes_->within(std::move(columns))); });
+      show_window(part, *some, fetch(*some, {&part.index, 1}).at(part.index), window, visit);
+    };
+    Window window{scan};
+    for (Index band = 0; stored > 0 && band < cut.bands(); band = window.of_root.end_band) {
+      Index end = band + 1;
+      while (end < cut.bands() && start(end + 1) - start(band) <= most_cols) ++end;
+      window.of_root.first_band = band, window.of_root.end_band = end;
+      show(start(band), start(end), window);
+    }
+    window.of_root.end_band = 0;
+    for (window.first_col = stored; window.first_col < shape_.n; window.first_col = window.end_col) {
+      window.end_col = std::min(shape_.n, window.first_col + most_cols);
+      show(window.first_col, window.end_col, window);
     }
   }
 
@@ -120,6 +139,12 @@ class PatchedSource final : public Source {
     bool is_empty() const { return in_cols.empty() && whole_rows.empty(); }
   };
 
+  // Some of the root's tiles, and then the columns at these positions, which the root lacks.
+  struct Window {
+    TileScan of_root;
+    Index first_col = 0, end_col = 0;
+  };
+
   Index stored_rows(const Part& part) const { return root_->shape().rows_in(part.index); }
 
   // Only with the turn for fetching.
@@ -143,13 +168,13 @@ class PatchedSource final : public Source {
 
   Bytes size_in_cols() const { return std::ssize(changes_->cols()) * entry_bytes(shape_.dtype); }
 
-  std::map<Index, Overlay> fetch(std::span<const Index> parts) const {
+  std::map<Index, Overlay> fetch(const Changes& changes, std::span<const Index> parts) const {
     std::vector<Index> rows;
     for (const Index part : parts) std::ranges::copy(shape_.rows_of(part), std::back_inserter(rows));
     std::ranges::sort(rows);
-    const ChangedEntries entries = changes_->fetch(rows);
+    const ChangedEntries entries = changes.fetch(rows);
     std::map<Index, Overlay> overlays;
-    const Bytes size = size_in_cols();
+    const Bytes size = std::ssize(changes.cols()) * entry_bytes(shape_.dtype);
     for (const Index part : parts) overlays[part].in_cols = Buffer::allocate(shape_.rows_in(part) * size);
     offload(Lane::io, [&] {
       for (Index i = 0; size > 0 && i < std::ssize(rows); ++i)
@@ -157,8 +182,9 @@ class PatchedSource final : public Source {
                     overlays[shape_.part_of(rows[i])].in_cols.data() + shape_.place_of(rows[i]) * size);
     });
     for (Index i = 0; const Index row : entries.whole_rows) {
+      const Bytes length = entries.of_whole_rows.size() / std::ssize(entries.whole_rows);
       overlays[shape_.part_of(row)].whole_rows[shape_.place_of(row)] =
-          entries.of_whole_rows.slice(i++ * shape_.row_size(), shape_.row_size());
+          entries.of_whole_rows.slice(i++ * length, length);
     }
     return overlays;
   }
@@ -166,7 +192,7 @@ class PatchedSource final : public Source {
   Overlay overlay_of(const Part& part) const {
     if (!overlays_.contains(part.index)) expect({&part, 1});
     const auto kept = overlays_.find(part.index);
-    return kept != overlays_.end() ? kept->second : fetch({&part.index, 1}).at(part.index);
+    return kept != overlays_.end() ? kept->second : fetch(*changes_, {&part.index, 1}).at(part.index);
   }
 
   // In order, off the loop, with what the root has of each. It may begin again.
@@ -201,10 +227,27 @@ class PatchedSource final : public Source {
     }
   }
 
+  void show_window(const Part& part, const Changes& changes, const Overlay& overlay, const Window& window,
+                   const TileVisitor& visit) const {
+    std::vector<double> numbers;
+    const auto show = [&](const Tile& tile) {
+      visit(overlay.is_empty() ? tile : compose(changes, overlay, tile, numbers));
+    };
+    if (stored_rows(part) > 0) root_->for_each_tile(part, show, window.of_root);
+    const Index rows = std::min(window.of_root.most_rows, shape_.rows_in(part.index));
+    for (Index first = window.first_col; first < window.end_col; first += codec::kClusterSize) {
+      offload(Lane::compute, [&] {
+        show({shape_.start(part.index), rows, first, std::min(codec::kClusterSize, window.end_col - first)});
+      });
+      if (window.of_root.between) window.of_root.between();
+    }
+  }
+
   // A tile without numbers is one that the root lacks.
-  Tile compose(const Overlay& overlay, Tile tile, std::vector<double>& numbers) const {
+  Tile compose(const Changes& changes, const Overlay& overlay, Tile tile,
+               std::vector<double>& numbers) const {
     const Index width = numbers_per_entry(shape_.dtype);
-    const std::vector<Index>& changed = changes_->cols();
+    const std::vector<Index>& changed = changes.cols();
     const std::vector<Index> cols = shape_.cols.members(tile.first_col, tile.first_col + tile.cols);
     numbers.assign(tile.numbers.begin(), tile.numbers.end());
     numbers.resize(tile.rows * tile.cols * width);
@@ -216,8 +259,10 @@ class PatchedSource final : public Source {
       for (Index i = 0; col != changed.end() && *col == cols[j] && i < tile.rows; ++i)
         put(i, j, overlay.in_cols, i * std::ssize(changed) + (col - changed.begin()));
     }
+    std::vector<Index> places;
+    for (const Index col : cols) places.push_back(changes.place_of(col));
     for (const auto& [i, whole] : overlay.whole_rows) {
-      for (Index j = 0; i < tile.rows && j < tile.cols; ++j) put(i, j, whole, cols[j]);
+      for (Index j = 0; i < tile.rows && j < tile.cols; ++j) put(i, j, whole, places[j]);
     }
     tile.numbers = numbers;
     return tile;
@@ -228,6 +273,7 @@ class PatchedSource final : public Source {
   const pb::PatchHolders holders_;
   const Shape shape_;
   const std::shared_ptr<const Source> root_;
+  const Bytes window_size_;
   mutable Semaphore fetching_{1};
   mutable std::optional<Changes> changes_;
   mutable std::map<Index, Overlay> overlays_;  // by part

@@ -4,9 +4,19 @@
 #include "core/validation.hpp"
 
 namespace farsolve::matrix {
+namespace {
+
+[[noreturn]] void refuse_whole_rows() {
+  throw Failure(error(Code::invalid, "a strip is read only by tiles"));
+}
+
+}  // namespace
+
+Buffer Source::read(const Part&) const { refuse_whole_rows(); }
+void Source::scan(const Part&, Bytes, const Scanner&) const { refuse_whole_rows(); }
+void Source::scan_rows(const Part&, std::span<const Index>, const Scanner&) const { refuse_whole_rows(); }
 
 void Source::for_each_tile(const Part& part, const TileVisitor& visit, const TileScan&) const {
-  require(!shape().is_coded(), "a strip is not read whole");
   const Index rows = shape().rows_in(part.index);
   const Buffer bytes = read(part);
   validate(bytes.size() == rows * shape().row_size(), "a stored part has all its rows");

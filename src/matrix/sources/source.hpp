@@ -22,6 +22,8 @@ struct TileScan {
   // For a sample, a source may leave out the rows after so many, and tiles beyond so many stored bytes.
   Index most_rows = kMaxOrder;
   Bytes most_bytes = kMaxOrder * kGiB;
+  // Of a source with a cut: only these bands.
+  Index first_band = 0, end_band = kMaxOrder;
   // Is called now and then between tiles, in a fiber. No tile is shown while it waits.
   std::function<void()> between = {};
 };
@@ -55,23 +57,19 @@ class Source {
   // Shows each entry once, off the loop, in tiles of all its rows that come from left to right. Unless the
   // matrix is coded, a part is one tile.
   virtual void for_each_tile(const Part& part, const TileVisitor& visit, const TileScan& scan) const;
-  // Its rows by their places, each with its columns in the user's order. A strip may take gigabytes.
-  virtual Buffer read(const Part& part) const = 0;
+  // Whole rows. A strip's would take gigabytes, so a coded matrix has none of these three.
+  virtual Buffer read(const Part& part) const;
   // The same in stretches of `stride` bytes, off the loop, for work that can be done again: if they turn out
   // to be wrong, the scanner is shown all of the part once more.
-  virtual void scan(const Part& part, Bytes stride, const Scanner& scanner) const = 0;
+  virtual void scan(const Part& part, Bytes stride, const Scanner& scanner) const;
   // Likewise for some of its rows, one at a time. They are given by their places, which ascend.
-  virtual void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const = 0;
+  virtual void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const;
   // It will be read soon.
   virtual void read_ahead(const Part& part) const = 0;
   // All of these are about to be read, so whatever they need of other workers is best fetched together.
   virtual void expect(std::span<const Part>) const {}
   // Null unless the matrix is coded, and has no patches.
   virtual const codec::Cut* cut() const { return nullptr; }
-  // Only with a cut. The bytes are for codec::Slab.
-  virtual Buffer read_slab(const Part&, Index /*band*/) const {
-    throw Failure(error(Code::failed, "only a coded matrix has slabs"));
-  }
   // Null unless the matrix is computed.
   virtual const Entries* entries() const { return nullptr; }
   // Returns once the whole parts that it has given are known to have the same bits on every worker. Until

@@ -4,8 +4,10 @@
 #include "matrix/manifest/stored_parts.hpp"
 #include "matrix/part_products.hpp"
 #include "matrix/part_scales.hpp"
+#include "matrix/patches/chain.hpp"
 #include "matrix/sample.hpp"
 #include "matrix/sources/coded.hpp"
+#include "matrix/sources/patched.hpp"
 #include "matrix/survey.hpp"
 #include "numeric/verdict/local_system.hpp"
 #include "tests/simulation/coded_matrix.hpp"
@@ -17,7 +19,7 @@ namespace {
 using numeric::Matrix;
 
 constexpr Index kOrder = 2800, kStrip = 1;
-constexpr Bytes kRoom = 7 * kOrder * kNumberBytes;
+constexpr Bytes kRoom = kMiB;
 const std::string kBucket = "matrix.job";
 
 // The first strip is so tall that there are two bands. The tests read the next two.
@@ -65,9 +67,26 @@ class CodedSource : public testing::Test {
     });
   }
 
-  std::string_view row(Index i) const {
-    return a.buffer().view().substr(i * shape.row_size(), shape.row_size());
+  // They are those of `a`, which has a column for each.
+  static bool has_rows_of(const Matrix<double>& a, const Source& source, const Part& part) {
+    const Shape& shape = source.shape();
+    const std::vector<Index> rows = shape.rows_of(part.index);
+    const Matrix<double> seen(shape.n, std::ssize(rows));
+    Index next = 0;
+    const auto see = [&](const Tile& tile) {
+      EXPECT_EQ(std::tuple(tile.first_row, tile.rows, tile.first_col),
+                std::tuple(shape.start(part.index), seen.cols, next));
+      next += tile.cols;
+      for (Index i = 0; i < tile.rows; ++i) shape.spread_row(tile, i, {seen.column(i), std::size_t(shape.n)});
+    };
+    source.for_each_tile(part, see, {});
+    for (Index i = 0; i < seen.cols && next == shape.n; ++i) {
+      if (!std::equal(seen.column(i), seen.column(i) + shape.n, a.column(rows[i]))) return false;
+    }
+    return next == shape.n;
   }
+  bool has_its_rows(const Source& source, const Part& part) const { return has_rows_of(a, source, part); }
+
   numeric::RowBlock<double> block(Index i) const { return {a.column(i), 1, kOrder}; }
 
   // The other rows are made up, since only a whole matrix has a scaling.
@@ -102,17 +121,11 @@ class CodedSource : public testing::Test {
   store::Cluster cluster{1, {2, 2, 2, 2}};
 };
 
-TEST_F(CodedSource, GivesWholeRowsInTheUsersOrderWithinItsRoom) {
+TEST_F(CodedSource, ShowsEachEntryOnceInItsPlaceAndNoWholeRows) {
   run([&](store::Store&, const Rows& rows) {
-    std::vector<Index> wanted = shape.rows_of(kStrip), seen;
-    wanted.erase(wanted.begin() + 3), std::ranges::sort(wanted);
-    rows.scan_rows(rows.parts()[0], wanted, [&](Index i, const Buffer& entries) {
-      if (entries.view() == row(wanted[i])) seen.push_back(wanted[i]);
-    });
-    std::ranges::sort(seen);
-    EXPECT_EQ(seen, wanted);
-    EXPECT_FALSE(
-        capture([&] { rows.scan_rows(rows.parts()[0], shape.rows_of(0), [](Index, const Buffer&) {}); }));
+    EXPECT_TRUE(has_its_rows(rows.source(), strip(kStrip)));
+    EXPECT_FALSE(capture([&] { rows.source().read(strip(kStrip)); }));
+    EXPECT_FALSE(capture([&] { rows.scan_tiles({kStrip, sha256("")}, [](const Tile&) {}); }));
   });
 }
 
@@ -121,16 +134,16 @@ TEST_F(CodedSource, ReadsASlabThatHasComeBackInAnotherCoding) {
     Part located = strip(2, 1);
     ASSERT_NE(located.digest, strip(2).digest);
     EXPECT_EQ(mark_of(located.digest), mark_of(strip(2).digest));
-    EXPECT_EQ(rows.source().read(located).view(), row(shape.rows_of(2)[0]));
+    EXPECT_TRUE(has_its_rows(rows.source(), located));
     const store::Probe other_form("matrix.read_other_form");
     const auto is_elsewhere = [&](const std::string& name) {
       return !cluster.store(name)->whole_copy_of(kBucket, 4);
     };
     const store::Names names = cluster.names();
-    const Buffer far = cluster.on(*std::ranges::find_if(names, is_elsewhere), [&](store::Store& other) {
-      return coded_source(other, shape, cut, kRoom)->read(located);
+    const bool is_right = cluster.on(*std::ranges::find_if(names, is_elsewhere), [&](store::Store& other) {
+      return has_its_rows(*coded_source(other, shape, cut, kRoom), located);
     });
-    EXPECT_EQ(far.view(), row(shape.rows_of(2)[0]));
+    EXPECT_TRUE(is_right);
     EXPECT_GT(other_form.count(), 0);
   });
 }
@@ -198,6 +211,67 @@ TEST_F(CodedSource, GivesASampleOfFewRowsFromFewSlabs) {
                 a(shape.cols.member(first + k % sample.rows), shape.rows_of(kStrip)[k / sample.rows]));
   });
 }
+
+// One worker alone, with so much memory.
+struct Alone final : Directory {
+  explicit Alone(Bytes memory) { member.memory = memory; }
+  const Member& self() const override { return member; }
+  std::vector<Member> workers() const override { return {}; }
+  const std::vector<std::string>& sites() const override { return none; }
+
+  Member member;
+  std::vector<std::string> none;
+};
+
+class PatchedStrips : public CodedSource, public testing::WithParamInterface<Bytes> {
+ protected:
+  void lay(store::Store& store, const PatchIndices& indices, Index n) {
+    const Matrix<double> grown(n, n), r(n, std::ssize(indices.rows)), c(std::ssize(indices.cols), n);
+    for (Index i = 0; i < patched.cols; ++i) std::copy_n(patched.column(i), patched.rows, grown.column(i));
+    for (Index k = 0; k < r.cols * n; ++k) r.data[k] = grown(k % n, indices.rows[k / n]) = ++fresh;
+    for (Index k = 0; k < c.rows * n; ++k) c.data[k] = grown(indices.cols[k % c.rows], k / c.rows) = ++fresh;
+    const PatchParts parts{n, pb::FLOAT64, r.cols, c.rows};
+    std::vector<Buffer> blocks;
+    std::vector<Digest> digests;
+    for (Index part = 0; part < parts.count(); ++part) {
+      const PatchParts::Side side = parts.side_of(part);
+      const Buffer& all = part < parts.of_rows().end_part() ? r.buffer() : c.buffer();
+      blocks.push_back(all.slice(side.first_row(part) * side.width * kNumberBytes, parts.size(part)));
+      digests.push_back(sha256(blocks.back().view()));
+    }
+    const NewPatch patch(n, pb::FLOAT64, indices, digests);
+    record.set_bucket(kBucket);
+    record = patch.laid_over(record, patched.rows, read_listings(store, record), std::uint64_t(fresh));
+    blocks.push_back(Buffer::copy_of(patch.listing.SerializeAsString()));
+    for (Index i = 0; i < std::ssize(blocks); ++i)
+      store.put({patch_bucket(record, std::uint64_t(fresh)), i, sha256(blocks[i].view())}, blocks[i]).value();
+    patched = grown;
+  }
+
+  Matrix<double> patched = a;
+  pb::StoredMatrix record;
+  double fresh = 0;
+};
+
+TEST_P(PatchedStrips, HaveTheLatestOfEachEntryWhetherOrNotThoseFitTheMemory) {
+  run([&](store::Store& store, const Rows&) {
+    const std::vector<Index> rows = shape.rows_of(kStrip);
+    const Index left = shape.cols.member(0), right = shape.cols.member(kOrder - 1);
+    lay(store, {{rows[30], rows[2], rows[9]}, {right, left}}, kOrder);
+    lay(store, {{kOrder + 1, rows[9], rows[20], kOrder}, {kOrder, shape.cols.member(5), kOrder + 1}},
+        kOrder + 2);
+    const Alone directory(GetParam());
+    world::Node& node = cluster.world.node("w0000");
+    PatchReader reader(node.runtime(), node.rpc(), store, directory);
+    const auto source = patched_source(coded_source(store, shape, cut, kRoom), reader, record, {});
+    const store::Probe windows("patch.read_strip_in_windows");
+    for (const Part& part : {strip(kStrip), strip(2), Part{cut->strips()}})
+      EXPECT_TRUE(has_rows_of(patched, *source, part));
+    EXPECT_EQ(windows.count(), GetParam() == kGiB ? 0 : 2);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Memory, PatchedStrips, testing::Values(kGiB, 256 * kKiB));
 
 TEST(Division, KeepsItsGroupsWhenItGrows) {
   const Division division =
