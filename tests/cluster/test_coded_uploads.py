@@ -4,16 +4,19 @@ import os
 import re
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
 import pytest
-from common import BAD_INPUT, TAKEN, new_id
+from common import BAD_INPUT, TAKEN, NewCluster, new_id, read_live_files
 from tap import Tap
 
 import farsolve
 from farsolve_lab import Cluster, System, program, wait_until
 from farsolve_lab.command import Running
+from farsolve_lab.holds import await_coordinator, held
 from farsolve_lab.system import Array
 
 N = 1500  # three strips
@@ -34,12 +37,20 @@ def slabs_in(paths: list[str]) -> list[int]:
     return sorted(int(found[1]) for path in paths if (found := re.search(r"/slabs/(\d+)", path)))
 
 
+@contextmanager
+def tapping(cluster: Cluster, folder: Path) -> Iterator[Tap]:
+    with Tap(cluster, folder) as server:
+        threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.02}).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
 @pytest.fixture
 def tap(cluster: Cluster, scratch: Path) -> Iterator[Tap]:
-    with Tap(cluster, scratch) as server:
-        threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.02}).start()
+    with tapping(cluster, scratch) as server:
         yield server
-        server.shutdown()
 
 
 def shuffled(a: Array) -> Array:
@@ -107,21 +118,13 @@ def interrupt_after_a_slab(tap: Tap, system: System, job_id: str) -> None:
     tap.redirect = lambda path, body: path
 
 
-@pytest.fixture
-def second_tap(cluster: Cluster, scratch: Path) -> Iterator[Tap]:
-    (scratch / "second").mkdir()
-    with Tap(cluster, scratch / "second") as server:
-        threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.02}).start()
-        yield server
-        server.shutdown()
-
-
-def test_a_killed_sender_is_resumed_in_its_order_even_by_columns(tap: Tap, second_tap: Tap,
+def test_a_killed_sender_is_resumed_in_its_order_even_by_columns(cluster: Cluster, tap: Tap,
                                                                  scratch: Path) -> None:
     a = shuffled(ring())
     system, job_id = system_of(scratch, a), new_id()
     interrupt_after_a_slab(tap, system, job_id)
-    np.save(system.x, second_tap.client.solve(np.asfortranarray(a), system.b, id=job_id))
+    with tapping(cluster, scratch) as second_tap:
+        np.save(system.x, second_tap.client.solve(np.asfortranarray(a), system.b, id=job_id))
     system.check()
     assert slabs_in(second_tap.parts) == list(range(1, len(second_tap.parts) + 1)) != []
 
@@ -133,6 +136,34 @@ def test_an_abandoned_upload_lends_no_slab_to_another_matrix(cluster: Cluster, t
     interrupt_after_a_slab(tap, system_of(scratch, a), job_id)
     a[1:] *= 2  # the first row names the run
     cluster.solve(system_of(scratch / "other", a), id=job_id, coding=coding)
+
+
+def test_only_the_slabs_that_are_lost_after_the_commit_are_sent_again(new_cluster: NewCluster,
+                                                                      scratch: Path) -> None:
+    cluster = new_cluster(settings={"defer_parity_from_n": 0, "low_rank_from_n": 0})
+    system, bodies = system_of(scratch, ring()), []
+
+    def keep_slab(path: str, body: bytes) -> str:
+        if "/slabs/0?" in path:
+            bodies.append(body)
+        return path
+
+    with tapping(cluster, scratch) as tap, ThreadPoolExecutor() as thread:
+        tap.redirect = keep_slab
+        with held("job", "compressing"):
+            submitted = thread.submit(tap.client.submit, system.a, system.b, id="job", coding="coded",
+                                      method="low-rank", timeout=120)
+            await_coordinator("job")
+            count = len(tap.parts)
+            holders = [node.name for node in cluster.nodes("worker")
+                       if any(bodies[0][:256] in content for content in
+                              read_live_files(Path(node.data_dir), "store/*.segment").values())]
+            assert len(holders) in (1, 2)
+            cluster.wipe(*holders)
+        cluster.restart(*holders)
+        assert submitted.result().status().acknowledged
+    assert len(bodies) > 1 and len(set(slabs_in(tap.parts[count:]))) < count
+    cluster.finish("job", system)
 
 
 def test_a_slab_that_a_worker_refuses_is_sent_again_without_coding(tap: Tap, scratch: Path) -> None:
