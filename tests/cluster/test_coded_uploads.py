@@ -138,6 +138,12 @@ def test_an_abandoned_upload_lends_no_slab_to_another_matrix(cluster: Cluster, t
     cluster.solve(system_of(scratch / "other", a), id=job_id, coding=coding)
 
 
+def holders_of(cluster: Cluster, some_bytes: bytes) -> list[str]:
+    files = {node.name: read_live_files(Path(node.data_dir), "store/*.segment")
+             for node in cluster.nodes("worker")}
+    return [name for name in files if any(some_bytes in content for content in files[name].values())]
+
+
 def test_only_the_slabs_that_are_lost_after_the_commit_are_sent_again(new_cluster: NewCluster,
                                                                       scratch: Path) -> None:
     cluster = new_cluster(settings={"defer_parity_from_n": 0, "low_rank_from_n": 0})
@@ -150,17 +156,15 @@ def test_only_the_slabs_that_are_lost_after_the_commit_are_sent_again(new_cluste
 
     with tapping(cluster, scratch) as tap, ThreadPoolExecutor() as thread:
         tap.redirect = keep_slab
-        with held("job", "compressing"):
+        with held("job", "ordering"):
             submitted = thread.submit(tap.client.submit, system.a, system.b, id="job", coding="coded",
                                       method="low-rank", timeout=120)
             await_coordinator("job")
-            count = len(tap.parts)
-            holders = [node.name for node in cluster.nodes("worker")
-                       if any(bodies[0][:256] in content for content in
-                              read_live_files(Path(node.data_dir), "store/*.segment").values())]
-            assert len(holders) in (1, 2)
-            cluster.wipe(*holders)
-        cluster.restart(*holders)
+            count, wiped = len(tap.parts), []
+            while holders := holders_of(cluster, bodies[0][:256]):  # its second copy may be on its way
+                cluster.wipe(*holders)
+                wiped += holders
+        cluster.restart(*wiped)
         assert submitted.result().status().acknowledged
     assert len(bodies) > 1 and len(set(slabs_in(tap.parts[count:]))) < count
     cluster.finish("job", system)
