@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
+import h5py
 import numpy as np
 import pytest
 from common import BAD_INPUT, TAKEN, NewCluster, new_id, read_live_files
@@ -59,15 +60,16 @@ def shuffled(a: Array) -> Array:
 
 
 @pytest.mark.parametrize("form", ["shuffled", "columns", "complex file", "complex columns file",
-                                  "float32 columns", "float32 file"])
+                                  "float32 columns", "float32 h5py"])
 def test_any_layout_is_solved_from_far_fewer_bytes(cluster: Cluster, tap: Tap, scratch: Path,
                                                    form: str) -> None:
     a = ring(dtype=complex if "complex" in form else float)
     a = shuffled(a) if form == "shuffled" else a.astype(np.float32) if "float32" in form else a
     a = np.asfortranarray(a) if "columns" in form else a
     system, job_id = system_of(scratch, a), new_id()
-    x = tap.client.solve(system.a if "file" in form else a, system.b, id=job_id, coding="coded")
-    np.save(system.x, x)
+    with h5py.File(scratch / "A.h5", "w") as file:
+        given = file.create_dataset("A", data=a) if "h5py" in form else system.a if "file" in form else a
+        np.save(system.x, tap.client.solve(given, system.b, id=job_id, coding="coded"))
     system.check()
     assert slabs_in(tap.parts) and len(slabs_in(tap.parts)) == len(tap.parts)
     assert tap.bytes_of_parts < 0.6 * a.nbytes

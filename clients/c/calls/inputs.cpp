@@ -63,6 +63,8 @@ class CallersRows final : public RowSource {
 
   Index rows_at_once() const override { return input_.value("rows_at_once", Index(1)); }
 
+  bool has_cheap_rows() const override { return input_.value("cheap_rows", false); }
+
   void read(Index first_row, std::span<double> out) const override { ask(first_row, out, false); }
 
   void show(client::RowRange range, const client::BlockVisitor& visit) const override {

@@ -90,7 +90,9 @@ class Sliced(Source):
 
     def __init__(self, array: Any, name: str) -> None:
         self._array, self._name, self._shape = array, name, tuple(array.shape)
-        self._describe(name, array.dtype, self._shape, access="in_order" if name == "A" else "any_order")
+        is_flat = getattr(array, "chunks", ()) is None and hasattr(array, "read_direct")  # h5py says so
+        self._describe(name, array.dtype, self._shape, cheap_rows=is_flat,
+                       access="in_order" if name == "A" and not is_flat else "any_order")
         self.description |= {"rows_at_once": self._least_height(), "rounding": _rounding_by_netcdf(array)}
         self._slab: Array = np.empty(0)
         self._slab_start = 0

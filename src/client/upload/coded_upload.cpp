@@ -1,7 +1,5 @@
 #include "client/upload/coded_upload.hpp"
 
-#include <numeric>
-
 #include "client/rows/parallel.hpp"
 #include "client/upload/send_queue.hpp"
 #include "codec/strips/choice.hpp"
@@ -194,13 +192,19 @@ Json CodedUpload::send(Bytes memory) {
 
 Json CodedUpload::describe() const {
   Json parts = Json::array();
-  for (Index slab = 0; slab < maker_->cut().slabs(); ++slab) parts.push_back(part_of(slab).sha256);
+  Bytes sent = 0, raw = 0;
+  for (Index slab = 0; slab < maker_->cut().slabs(); ++slab) {
+    parts.push_back(part_of(slab).sha256);
+    if (sizes_[slab] > 0) sent += sizes_[slab], raw += maker_->cut().raw_size(slab);
+  }
+  // What an earlier sender has stored is taken to be as small.
+  if (sent > 0) sent += Bytes(double(sent) / double(raw) * double(raw_size_of(lines_) - raw));
   parts.push_back(cut_sha256_);
   return {{"matrix_parts", std::move(parts)},
           {"cut_sha256", cut_sha256_},
           {"matrix_sum", to_hex(maker_->sum_of_lines().encode())},
           {"fingerprint", maker_->fingerprint()},
-          {"sent_bytes", std::reduce(sizes_.begin(), sizes_.end())}};
+          {"sent_bytes", sent}};
 }
 
 }  // namespace farsolve::client

@@ -84,20 +84,19 @@ std::optional<HomeChooser::Ticket> HomeChooser::choose(Index part, Instant now) 
     ++site->diverted_here;
     home = site->homes[std::uint32_t(std::uint32_t(part) * kGoldenRatio) * site->homes.size() >> 32];
   }
-  return issue(home, now);
+  return issue(home, now, false);
 }
 
-HomeChooser::Ticket HomeChooser::follow(Index home) {
+HomeChooser::Ticket HomeChooser::follow(Index home, Instant now) {
   const std::lock_guard lock(mutex_);
-  const Instant now = std::chrono::steady_clock::now();
   Site& site = sites_[site_of_[home]];
   site.dealt += site.is_being_rated(now);
-  return issue(home, now);
+  return issue(home, now, true);
 }
 
-HomeChooser::Ticket HomeChooser::issue(Index home, Instant now) {
+HomeChooser::Ticket HomeChooser::issue(Index home, Instant now, bool follows) {
   Site& site = sites_[site_of_[home]];
-  site.flights.push_back({taken_, now});
+  site.flights.push_back({taken_, home, now, follows});
   ++site.taken;
   return {home, taken_++};
 }
@@ -105,7 +104,11 @@ HomeChooser::Ticket HomeChooser::issue(Index home, Instant now) {
 void HomeChooser::find_late_parts(Instant now) {
   for (Site& site : sites_) {
     for (Flight& flight : site.flights) {
-      if (now - flight.since <= flight.late_after || std::exchange(flight.late, true)) continue;
+      if (now - flight.since <= flight.late_after || flight.late) continue;
+      const auto is_late_there = [&](const Flight& other) { return other.late && other.home == flight.home; };
+      const bool is_known = flight.follows && std::ranges::any_of(site.flights, is_late_there);
+      flight.late = true;
+      if (is_known) continue;
       site.window = std::max<Index>(1, site.window - 1);
       site.late_share += kWeightOfLatest * (1 - site.late_share);
       if (site.late_share > kLateShareOfSlowSite && !site.slow_since) site.slow_since = now;

@@ -34,15 +34,17 @@ class HomeChooser {
   // Nothing if the part has to wait.
   std::optional<Ticket> try_take(Index part, Instant now);
   Ticket take(Index part);
-  // For a part that belongs with an earlier one, which went to `home`. It never waits.
-  Ticket follow(Index home);
+  // For a part that belongs with an earlier one, which went to `home`. It never waits. Such parts travel
+  // together and are late together, so only one of them counts against the site.
+  Ticket follow(Index home, Instant now = std::chrono::steady_clock::now());
   // For every ticket, once its request has ended.
   void give_back(const Ticket& ticket, bool stored, Instant now = std::chrono::steady_clock::now());
 
  private:
   struct Flight {
-    Index number;
+    Index number, home;
     Instant since;
+    bool follows;
     Seconds late_after = Seconds::max();  // known once a later part has overtaken it
     bool late = false;
   };
@@ -63,7 +65,7 @@ class HomeChooser {
   };
 
   std::optional<Ticket> choose(Index part, Instant now);
-  Ticket issue(Index home, Instant now);
+  Ticket issue(Index home, Instant now, bool follows);
   bool is_too_slow(const Site& site) const;
   void find_late_parts(Instant now);
   void note_overtaking(Index number, Seconds late_after);

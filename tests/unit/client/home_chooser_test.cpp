@@ -69,6 +69,23 @@ TEST(HomeChooser, KeepsToThePlanWhileTheSendersOwnLinkIsTheLimit) {
   }
 }
 
+TEST(HomeChooser, TakesAPauseThatHoldsUpAllSlabsOfAStripForOneLatePart) {
+  Json plan;
+  for (Index worker = 0; worker < 8; ++worker) {
+    const std::string site = fmt::format("site{}", worker % 2);
+    plan["endpoints"].push_back({{"site", site}}), plan["homes"].push_back(worker);
+    plan["room_of_sites"][site] = kParts;
+  }
+  HomeChooser chooser(plan, kParts, 2 * kMiB);
+  const auto at = [](double seconds) { return Instant(Seconds(seconds)); };
+  const Index paused = chooser.try_take(0, at(0))->home;
+  for (int slab = 1; slab < 8; ++slab) chooser.follow(paused, at(0));
+  chooser.give_back(*chooser.try_take(1, at(0.1)), true, at(0.2));
+  EXPECT_EQ(chooser.try_take(2, at(2)).value().home, 2);
+  for (int slab = 1; slab < 8; ++slab) chooser.follow(2, at(2));
+  EXPECT_FALSE(chooser.try_take(4, at(2))) << "it waits for its own site, which is full";
+}
+
 TEST(HomeChooser, KeepsTheRowsNearAndEvenWhenAllLinksAreSlow) {
   Upload upload{{1e10, 2.5e7, 2.5e7, 2.5e7}};
   upload.run();
