@@ -26,13 +26,15 @@ def test_a_site_stops_as_planned_while_a_job_runs_and_a_further_fault_ends_the_h
     with holds.held("during", 20):
         trial.submit("during", 400, options=["--panel-width", "4"]).result()
         trial.watch("during", lambda job: job["step"] >= 20)
+        berth = cluster.status("during")["berth"]  # empty stands for all
+        first = next(name for name in cluster.workers(site) if not berth or name in berth)
         assert cluster.ask(*plan, timeout=120)["nodes"] == nodes
-        cluster.stop(nodes[-1])  # the operator's script dies here, and starts again
+        cluster.stop(first)  # the operator's script dies here, and starts again
         again = cluster.start(*plan, json=True, timeout=120)
         wait_until(lambda: "job during is still recovering" in again.said(), "may-stop to wait for the job")
         holds.hold("during", 40)  # it must get past its last recovery, and may not end
         assert again.wait().checked().json["nodes"] == nodes
-        cluster.stop(*nodes[:-1])
+        cluster.stop(*(name for name in nodes if name != first))
     assert trial.outcome("during")["state"] == "solved"
     wait_until(lambda: f"{len(nodes)} of its {len(nodes)} nodes are down" in cluster.run("cluster").stdout,
                "the stop to be shown")
