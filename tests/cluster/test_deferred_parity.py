@@ -39,7 +39,7 @@ def holders_of_first_row(cluster: Cluster, system: System, first: int = 0) -> li
 
 
 def await_window(cluster: Cluster, job_id: str) -> Json:
-    """From then on, no second copy sets out until the job has ended."""
+    """Until the job runs, and is not acknowledged yet."""
     job = cluster.watch(job_id, lambda job: job["state"] == "running" and job["step"] > 0)
     assert not job["acknowledged"]
     return job
