@@ -18,6 +18,7 @@ inline constexpr Index kPlainFormat = 4;
 // Directory::may_write() first, and stamp the records that use it with its format.
 enum class Feature : Index {
   coded_matrices = 5,
+  fp64_low_rank = 5,  // an attempt of that kind in a job's record, and its factors
 };
 constexpr Index format_of(Feature feature) { return Index(feature); }
 

@@ -15,7 +15,7 @@ using namespace numeric::low_rank;
 using numeric::Matrix;
 using numeric::Op;
 
-template <numeric::Entry E>
+template <numeric::Scalar T, numeric::Entry E = numeric::EntryOf<T>>
 struct Compressed {
   Compressed(Pool& pool, const Analysis& analysis, Strips strips, const pb::Attempt& attempt)
       : threads{analysis.tiling.n(), nullptr, pool.tasks()},
@@ -24,7 +24,7 @@ struct Compressed {
 
   const LocalMatrix<E> threads;  // its rows are not asked for
   LocalCopy<E> copy;
-  const TiledLu<numeric::LowPrecision<E>> lu;
+  const TiledLu<T> lu;
 };
 
 template <numeric::Scalar T>
@@ -45,10 +45,8 @@ lu::Growth growth_in(const std::vector<Panel>& panels) {
   return growth;
 }
 
-}  // namespace
-
-template <numeric::Entry E>
-Factored<E> factor_compressed(const Rows<E>& rows, const Analysis& analysis, Bytes memory, pb::Job& job) {
+template <numeric::Scalar T, numeric::Entry E>
+Factored<E> factor_in(const Rows<E>& rows, const Analysis& analysis, Bytes memory, pb::Job& job) {
   pb::Attempt& attempt = *job.mutable_attempts()->rbegin();
   Pool& pool = rows.pool();
   auto compressed =
@@ -59,24 +57,33 @@ Factored<E> factor_compressed(const Rows<E>& rows, const Analysis& analysis, Byt
     for (const PackedTiles& tile : strip.rough)
       attempt.set_compressed_bytes(attempt.compressed_bytes() + tile.bytes().size());
   }
-  const auto made = std::make_shared<const Compressed<E>>(pool, analysis, std::move(strips), attempt);
+  const auto made = std::make_shared<const Compressed<T>>(pool, analysis, std::move(strips), attempt);
   describe(made->lu, attempt);
   if (auto failure = judge_growth(growth_in(made->lu.panels()), job)) return *failure;
 
   const auto solve = [made, &analysis, &pool](Op op, numeric::View<const E> b) {
-    const Matrix<numeric::LowPrecision<E>> y = analysis.to_positions<E>(op, b);
+    const Matrix<T> y = analysis.to_positions<E, T>(op, b);
     const Index width = std::max<Index>(numeric::kFewColumns, ceil_div(y.cols, pool.threads()));
     pool.for_each(ceil_div(y.cols, width), [&](Index k) {
       made->lu.solve(op, y.clipped(0, k * width, numeric::kAll, width), pool.tasks());
     });
-    return analysis.from_positions<E>(op, y);
+    return analysis.from_positions<E, T>(op, y);
   };
   return numeric::RemoteSystem<E>{.scaling = analysis.scaling,
-                                  .factor_roundoff = std::numeric_limits<float>::epsilon() / 2,
+                                  .factor_roundoff = std::numeric_limits<numeric::RealOf<T>>::epsilon() / 2,
                                   .solve = solve,
                                   .rough = true,
                                   .fine = made->copy.fine(),
-                                  .ties = analysis.ties<E>()};
+                                  .ties = analysis.ties<E>(std::same_as<T, E>)};
+}
+
+}  // namespace
+
+template <numeric::Entry E>
+Factored<E> factor_compressed(const Rows<E>& rows, const Analysis& analysis, Bytes memory, pb::Job& job) {
+  return job.attempts().rbegin()->precision() == pb::FP64
+             ? factor_in<E>(rows, analysis, memory, job)
+             : factor_in<numeric::LowPrecision<E>>(rows, analysis, memory, job);
 }
 
 #define INSTANTIATE(E) \

@@ -16,6 +16,7 @@
 #include "numeric/kernels/blas_buffers.hpp"
 #include "numeric/low_rank/compression/sample_places.hpp"
 #include "numeric/low_rank/fine/strip.hpp"
+#include "numeric/low_rank/ordering/lifting.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::here {
@@ -31,6 +32,8 @@ constexpr double kDenseShare = 0.85;
 // With no network to spare, dense factors are the quicker up to this order (journal/3640).
 constexpr Index kLowRankFrom = 13'000;
 constexpr Index kMemoryPerIdleBuffers = 32;
+// Nothing is stored, so no data format stands in its way.
+constexpr bool kHasFp64Rung = true;
 // Below this order, the chain of panels takes longer than the updates unless they are narrow.
 constexpr Index kWidePanelsFrom = 8000, kNarrowPanel = 128;
 
@@ -83,8 +86,8 @@ class Solver {
     clock_ = began;
     const std::optional<double> sampled =
         scheduler::is_worth_sampling(job_, settings_) ? sample() : std::nullopt;
-    for (auto next = scheduler::next_attempt(job_, sampled); job_.state() != pb::SOLVED;
-         next = scheduler::next_attempt(job_)) {
+    for (auto next = scheduler::next_attempt(job_, sampled, kHasFp64Rung); job_.state() != pb::SOLVED;
+         next = scheduler::next_attempt(job_, {}, kHasFp64Rung)) {
       if (!next) return failed(scheduler::exhausted_reason(job_));
       if (next->method() == pb::DENSE && !fits(*next)) refuse(*next);
       const std::optional<AttemptFailure> failure = make_attempt(*next);
@@ -187,10 +190,16 @@ class Solver {
                                                            survey_->equilibrations.by_sum, width);
     }
     if (analysis_->has_strays && scheduler::may_go_dense(job_)) return job::has_strays();
+    if (scheduler::is_fp64_rung(attempt())) {
+      low_rank::lift(passes_.for_ordering(), *analysis_);
+      analysed_for_ = {};
+    } else if (analysis_->has_chains && scheduler::has_fp64_rung_left(job_)) {
+      return job::has_chains();
+    }
     if (attempt().tolerance() > 0) {
-      attempt().set_fine_tolerance(low_rank::kSixDigits);
+      if (attempt().fine_tolerance() == 0) attempt().set_fine_tolerance(low_rank::kSixDigits);
       if (job_.n() >= settings_.sketch_from_n)
-        attempt().set_samples(low_rank::samples_for(low_rank::kSixDigits, !std::floating_point<E>));
+        attempt().set_samples(low_rank::samples_for(attempt().fine_tolerance(), !std::floating_point<E>));
     }
     observer_("compressing and factoring", 0.3);
     return factor_compressed(rows_, *analysis_, memory_, job_);
@@ -206,6 +215,7 @@ class Solver {
       return multiply(y, Summation::working).signed_sum;
     };
     system.seed = survey_->checksum;
+    system.may_give_way = system.rough && scheduler::has_fp64_rung_left(job_);
     if (!submission_.transpose) return system;
     return numeric::transposed_system<E>(system, special_scales().of_transpose, job::transposition_of(job_),
                                          adjoint_in(special_scales().of_stored));

@@ -37,6 +37,16 @@ constexpr Index kDenseIsDearFrom = 100'000;
 constexpr numeric::low_rank::Accuracy kLoose{3e-2};
 constexpr Index kLooseIsWorthItFrom = 10'000;
 
+// The FP64 rung (journal/3830 and 3831). Its copy's tolerance is a share of the softness that has been
+// proven, which is commonly thirty times short of the truth. Lifted rows leave the matrix no softer than a
+// usual one.
+constexpr numeric::low_rank::Accuracy kInFp64{1e-4, 64};
+constexpr double kFinePerSoftness = 1e-2, kFineBesidePenalties = 3e-10, kUsualFine = 1e-12, kFinest = 1e-15;
+// With such a proven condition, the true one is over the 1e14 from which only dense factors may judge.
+constexpr double kBeyondTight = 3e13;
+// From this order on it is tried before the dense method even without a sign that it will help.
+constexpr Index kLastHopeFrom = 10'000;
+
 Index first_panel_width(const pb::Job& job) {
   const Index asked = job.options().panel_width();
   const Index chosen = job.panel_width() > 0 ? job.panel_width() : kUsualPanel;
@@ -89,14 +99,42 @@ pb::Attempt low_rank_rung(const pb::Job& job, Index tile, numeric::low_rank::Acc
   return attempt;
 }
 
-// The job's own attempts by one method, but for those by cross approximation.
+// The job's own attempts by one method, but for those by cross approximation, and the FP64 rung's.
 std::vector<const pb::Attempt*> climbed(const pb::Job& job, pb::Method method) {
   std::vector<const pb::Attempt*> attempts;
   for (const pb::Attempt& attempt : job.attempts()) {
-    if (attempt.method() == method && !attempt.reused_factors() && !attempt.cross())
+    if (attempt.method() == method && !attempt.reused_factors() && !attempt.cross() && !is_fp64_rung(attempt))
       attempts.push_back(&attempt);
   }
   return attempts;
+}
+
+const pb::Attempt* last_fp64_rung(const pb::Job& job) {
+  const auto is_own = [](const pb::Attempt& attempt) {
+    return is_fp64_rung(attempt) && !attempt.reused_factors();
+  };
+  const auto last = std::ranges::find_if(job.attempts().rbegin(), job.attempts().rend(), is_own);
+  return last == job.attempts().rend() ? nullptr : &*last;
+}
+
+pb::Attempt fp64_rung(const pb::Job& job, const pb::Attempt& last, double fine_tolerance) {
+  pb::Attempt attempt = low_rank_rung(job, first_tile(job), kInFp64);
+  attempt.set_precision(pb::FP64);
+  attempt.set_fine_tolerance(fine_tolerance);
+  attempt.set_scaled_for_transpose(last.scaled_for_transpose());
+  return attempt;
+}
+
+// To the FP64 rung, before it had failed.
+bool gave_way(const pb::Attempt& attempt) {
+  return attempt.outcome() == "penalties" || attempt.outcome() == "too_soft";
+}
+
+// Then no factors in single precision will serve either.
+bool has_failed_in_fp64(const pb::Job& job) {
+  const pb::Attempt* const attempt = last_fp64_rung(job);
+  return attempt && (attempt->passes() > 0 || attempt->outcome() == "ill_conditioned") &&
+         attempt->outcome() != "checkpoint_lost" && attempt->outcome() != "out_of_memory";
 }
 
 bool only_low_rank(const pb::Job& job) {
@@ -108,7 +146,8 @@ bool only_low_rank(const pb::Job& job) {
 // large.
 std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt& last) {
   const numeric::low_rank::Accuracy same{last.tolerance(), last.bits()};
-  if (last.outcome() == "checkpoint_lost") return low_rank_rung(job, last.panel_width(), same);
+  if (last.outcome() == "checkpoint_lost" || gave_way(last))
+    return low_rank_rung(job, last.panel_width(), same);
   const auto tighter =
       std::ranges::find_if(kAccuracies, [&](const auto& each) { return each.tolerance < last.tolerance(); });
   if (may_go_dense(job)) {
@@ -163,10 +202,12 @@ std::optional<pb::Attempt> first_low_rank_rung(const pb::Job& job, std::optional
 
 std::optional<pb::Attempt> next_rung(const pb::Job& job, std::optional<double> sampled) {
   const auto low_rank = climbed(job, pb::LOW_RANK), dense = climbed(job, pb::DENSE);
-  if (low_rank.empty() && dense.empty()) {
+  const bool needs_dense_fp64 = has_failed_in_fp64(job);
+  if (needs_dense_fp64 && only_low_rank(job)) return std::nullopt;
+  if (low_rank.empty() && dense.empty() && !needs_dense_fp64) {
     if (auto first = first_low_rank_rung(job, sampled)) return first;
   }
-  if (!low_rank.empty() && dense.empty()) {
+  if (!low_rank.empty() && dense.empty() && !needs_dense_fp64) {
     // Whatever went wrong after the compression, the rounds may be to blame.
     if (const pb::Attempt& last = *low_rank.back(); last.skeleton_levels() > 0 && last.compressed_bytes() > 0)
       return low_rank_rung(job, last.panel_width(), {last.tolerance(), last.bits()});
@@ -175,14 +216,51 @@ std::optional<pb::Attempt> next_rung(const pb::Job& job, std::optional<double> s
   }
   auto rungs = rungs_of(job);
   // Single precision could not tell the matrix from a singular one either.
-  const bool suspect = !low_rank.empty() && low_rank.back()->outcome() == "ill_conditioned";
+  const bool suspect =
+      needs_dense_fp64 || (!low_rank.empty() && low_rank.back()->outcome() == "ill_conditioned");
   const Index next = std::ssize(dense) + (suspect && rungs[0].precision() == pb::FP32);
   if (next >= std::ssize(rungs)) return std::nullopt;
   rungs[next].set_dtype(job.matrix().dtype());
   return rungs[next];
 }
 
+// Nothing, if the last attempt failed for a reason that the FP64 rung does not cure.
+std::optional<pb::Attempt> first_fp64_rung(const pb::Job& job, const std::optional<pb::Attempt>& usual) {
+  const pb::Attempt& last = *job.attempts().rbegin();
+  const double condition = last.passes() > 0 ? job.accuracy().condition_estimate() : 0;
+  const bool is_own = !last.cross() && !last.reused_factors();
+  const bool is_soft =
+      is_own && last.outcome() == "ill_conditioned" && 0 < condition && condition < kBeyondTight;
+  const bool lost_its_probe = is_own && last.passes() > 0 && condition == 0;
+  const bool is_last_hope =
+      lost_its_probe && job.n() >= kLastHopeFrom && (!usual || usual->method() == pb::DENSE);
+  if (!gave_way(last) && !is_soft && !is_last_hope) return std::nullopt;
+  // The copy must show the softest motion, which the last attempt has measured.
+  const double fine = last.outcome() == "penalties" ? kFineBesidePenalties
+                      : condition > 0
+                          ? std::clamp(kFinePerSoftness / condition, kFinest, kFineBesidePenalties / 10)
+                          : kUsualFine;
+  return fp64_rung(job, last, fine);
+}
+
+// If it does not fit or compress, the ladder goes on from the attempt before it.
+std::optional<pb::Attempt> with_fp64_rung(const pb::Job& job, std::optional<pb::Attempt> usual) {
+  if (job.attempts().empty() || job.attempts().rbegin()->method() != pb::LOW_RANK) return usual;
+  const pb::Attempt& last = *job.attempts().rbegin();
+  if (has_fp64_rung_left(job)) {
+    const auto first = first_fp64_rung(job, usual);
+    return first ? first : usual;
+  }
+  if (&last != last_fp64_rung(job)) return usual;
+  const bool blames_rounds =
+      last.skeleton_levels() > 0 && (last.outcome() == "too_rough" || last.outcome() == "growth");
+  return blames_rounds || last.outcome() == "checkpoint_lost" ? fp64_rung(job, last, last.fine_tolerance())
+                                                              : usual;
+}
+
 }  // namespace
+
+bool has_fp64_rung_left(const pb::Job& job) { return !last_fp64_rung(job); }
 
 bool may_go_dense(const pb::Job& job) { return !only_low_rank(job) && !job.too_large_for_dense(); }
 
@@ -197,7 +275,8 @@ bool is_worth_sampling(const pb::Job& job, const Settings& settings) {
 Index skeleton_levels(const pb::Job& job, const pb::Attempt& attempt, const Settings& settings) {
   const Index from_n = settings.skeleton_from_n > 0 ? settings.skeleton_from_n : low_rank::kRoundsPayFrom;
   const bool is_noisy = attempt.tolerance() > kAccuracies[0].tolerance;  // they would take that for rank
-  return job.n() >= from_n && !is_noisy && climbed(job, pb::LOW_RANK).empty() ? settings.skeleton_levels : 0;
+  const bool is_first = is_fp64_rung(attempt) ? !last_fp64_rung(job) : climbed(job, pb::LOW_RANK).empty();
+  return job.n() >= from_n && !is_noisy && is_first ? settings.skeleton_levels : 0;
 }
 
 bool may_be_low_rank(const pb::Job& job, const Settings& settings) {
@@ -205,8 +284,10 @@ bool may_be_low_rank(const pb::Job& job, const Settings& settings) {
 }
 
 // Factors in the scales that were stated for the transpose's unknowns serve no other system.
-std::optional<pb::Attempt> next_attempt(const pb::Job& job, std::optional<double> sampled) {
+std::optional<pb::Attempt> next_attempt(const pb::Job& job, std::optional<double> sampled,
+                                        bool has_fp64_rung) {
   auto next = next_rung(job, sampled);
+  if (has_fp64_rung) next = with_fp64_rung(job, std::move(next));
   if (next && job.has_scales()) next->set_scaled_for_transpose(job.options().transpose());
   return next;
 }
@@ -226,7 +307,8 @@ pb::Attempt first_attempt(const pb::Job& job, pb::Method method) {
 bool may_reuse(const pb::Job& job, const pb::Attempt& earlier) {
   if (earlier.scaled_for_transpose() && !job.options().transpose()) return false;
   if (earlier.scales() != 0 && earlier.scaled_for_transpose() != job.options().transpose()) return false;
-  if (job.options().fp64_only() && earlier.precision() != pb::FP64) return false;
+  if (job.options().fp64_only() && (earlier.precision() != pb::FP64 || earlier.method() != pb::DENSE))
+    return false;
   if (job.options().has_method() && job.options().method() != earlier.method()) return false;
   const Index width = earlier.method() == pb::LOW_RANK ? first_tile(job) : first_panel_width(job);
   return job.options().panel_width() == 0 || width == earlier.panel_width();

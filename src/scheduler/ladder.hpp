@@ -6,8 +6,8 @@
 #include "core/config.hpp"
 #include "farsolve/job.pb.h"
 
-// The retry ladder: skeleton rounds, low rank without them, low rank with another tolerance, dense in low
-// precision, FP64, a smaller d, shuffled columns, the smallest d that time allows. Rungs that the last
+// The retry ladder: skeleton rounds, low rank without them, low rank with another tolerance or in FP64, dense
+// in low precision, FP64, a smaller d, shuffled columns, the smallest d that time allows. Rungs that the last
 // failure shows to be hopeless are skipped. It is a function of the job's record, so it is bounded across
 // restarts too.
 namespace farsolve::scheduler {
@@ -23,7 +23,15 @@ bool may_go_dense(const pb::Job& job);
 Index skeleton_levels(const pb::Job& job, const pb::Attempt& attempt, const Settings& settings);
 
 // What to try next, unless the ladder is exhausted. `sampled` is the tolerance that the sample found, if any.
-std::optional<pb::Attempt> next_attempt(const pb::Job& job, std::optional<double> sampled = {});
+// Low rank in FP64 is a rung only where Feature::fp64_low_rank may be written.
+std::optional<pb::Attempt> next_attempt(const pb::Job& job, std::optional<double> sampled = {},
+                                        bool has_fp64_rung = false);
+
+inline bool is_fp64_rung(const pb::Attempt& attempt) {
+  return attempt.method() == pb::LOW_RANK && attempt.precision() == pb::FP64;
+}
+// Whether the job has yet to try it.
+bool has_fp64_rung_left(const pb::Job& job);
 
 // What a job reserves room for while it waits: low rank, unless that is ruled out or has been given up.
 pb::Method first_method(const pb::Job& job, const Settings& settings);

@@ -455,9 +455,11 @@ def test_a_burst_on_short_disks_outlives_a_site(new_cluster: NewCluster, example
 
 
 def test_on_tight_workers_a_job_that_goes_dense_later_waits_for_its_parity(new_cluster: NewCluster,
-                                                                           example: Example) -> None:
+                                                                           scratch: Path) -> None:
     cluster = new_cluster(workers=4, settings=DEFERRING | {"memory_mb": 600})
-    system = example("springs-1e-10", 4000)
+    points = np.random.default_rng(1).random((4000, 2)) @ [1, 1j]
+    smooth = np.exp(-20 * np.abs(points[:, None] - points) ** 2) + 1e-3 * np.eye(4000)
+    system = System.of(scratch, smooth, points.real)  # it compresses, but its pivots are under the tolerance
     sender = cluster.start("submit", system.a, system.b, id="later")
     job = cluster.watch("later", lambda job: len(job["attempts"]) > 1, timeout_s=300)
     assert [attempt["method"] for attempt in job["attempts"]] == ["low-rank", "dense"]

@@ -235,16 +235,16 @@ def test_a_floating_body_gets_its_verdict_from_the_low_rank_factors(cluster: Clu
 
 @pytest.mark.wan
 def test_a_suspicion_is_told_at_once_while_fp64_decides(cluster: Cluster, example: Example) -> None:
-    system = example("springs-1e-10", LARGE)
+    system = example("springs-1e-14", LARGE)
     cluster.submit(system, id="suspect", panel_width=64)  # 63 round trips
     waiting = cluster.start("wait", "suspect")
     job = cluster.watch("suspect", lambda job: len(job["attempts"]) > 1)
     assert rungs(job) == [("low-rank", "fp32", "ill_conditioned"), ("dense", "fp64", "running")]
     assert re.match("The model may be free to move.*unknowns that move most", job["warning"])
 
-    job = cluster.finish("suspect", system)
-    assert "may be free to move" in waiting.wait().checked().stderr
-    assert "digits" in job["warning"] and "may be free" not in job["warning"]
+    assert "may be free to move" in waiting.wait().stderr
+    job = cluster.watch("suspect", lambda job: job["state"] == "failed")
+    assert "rule of 1%" in job["reason"] and "may be free" not in job["warning"]
     cluster.ask("delete", "suspect")
 
 

@@ -13,8 +13,8 @@ namespace wire = job::wire;
 
 // Others come from the workers' reports, and may interrupt a pass.
 bool comes_from_refinement(std::string_view outcome) {
-  return outcome == "solved" || outcome == "too_rough" || outcome == "ill_conditioned" ||
-         outcome == "singular" || outcome == "undetermined";
+  return outcome == "solved" || outcome == "too_rough" || outcome == "too_soft" ||
+         outcome == "ill_conditioned" || outcome == "singular" || outcome == "undetermined";
 }
 
 // The slabs are gathered beside the first passes, and this verdict rests on no product.

@@ -139,7 +139,7 @@ class Coordinator {
     if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal);
     if (job.state() != pb::RUNNING) return;
 
-    if (!job_journal.has_attempt() && !scheduler::next_attempt(job))
+    if (!job_journal.has_attempt() && !next_attempt(job))
       return end(job_journal, pb::FAILED, scheduler::exhausted_reason(job));
     // Each of the two waits for whoever is paused, so they wait together.
     std::optional<WorkerGroup> responders;
@@ -203,7 +203,9 @@ class Coordinator {
         "Attempt {}, {} workers, from step {} of {}: {} with panel width {}{}", job.attempts_size(),
         worker_group.size(), run->first_step(), job.progress().steps(),
         dense ? pb::Precision_Name(job_journal.attempt().precision())
-              : fmt::format("low rank at tolerance {:g}", job_journal.attempt().tolerance()),
+              : fmt::format("low rank {}at tolerance {:g}",
+                            scheduler::is_fp64_rung(job_journal.attempt()) ? "in FP64 " : "",
+                            job_journal.attempt().tolerance()),
         job_journal.attempt().panel_width(),
         job_journal.attempt().reused_factors() ? ", and an earlier job's factors" : "");
     const EpochRun::Ending ending = run->run();
@@ -277,13 +279,17 @@ class Coordinator {
     return scheduler::memory_needed(size, worker_group.size()) <= memory;
   }
 
+  std::optional<pb::Attempt> next_attempt(const pb::Job& job, std::optional<double> sampled = {}) const {
+    return scheduler::next_attempt(job, sampled, services_.directory.may_write(Feature::fp64_low_rank));
+  }
+
   pb::Attempt choose_attempt(const pb::Job& job, const Input& input) const {
     const bool sampled = scheduler::first_method(job, services_.settings) == pb::LOW_RANK &&
                          scheduler::is_worth_sampling(job, services_.settings);
     const auto tolerance = sampled ? low_rank::sample_tolerance(services_, input, job) : std::nullopt;
     if (sampled && !tolerance)
       JobLog{job_id_, job.epoch()}.info("A sample of the rows does not compress, so the method is dense");
-    pb::Attempt attempt = scheduler::next_attempt(job, tolerance).value();
+    pb::Attempt attempt = next_attempt(job, tolerance).value();
     attempt.set_outcome("running");
     attempt.set_scales(scales_checksum());
     attempt.set_factors(services_.runtime.random());
@@ -379,12 +385,13 @@ class Coordinator {
     // Nor do those that an earlier release began in A's scales for a transposed job, nor those in
     // estimated scales.
     const pb::Attempt& attempt = job_journal.attempt();
-    const bool in_other_scales = attempt.precision() == pb::FP64 &&
+    const bool in_other_scales = attempt.method() == pb::DENSE && attempt.precision() == pb::FP64 &&
                                  attempt.scaled_for_transpose() != job_journal.job().options().transpose();
     if (attempt_failure.final && !attempt.reused_factors() && !in_other_scales && !attempt.cross())
       return end(job_journal, pb::FAILED, attempt_failure.detail);
     job_journal.save();
-    if (attempt_failure.keeps_tiles) carried_.rhs.reset(), low_rank::Run::pass_on_tiles(job_journal);
+    if (attempt_failure.keeps_tiles)
+      carried_.rhs.reset(), low_rank::Run::pass_on_tiles(job_journal, next_attempt(job_journal.job()));
   }
 
   // At once, since every further epoch would take more memory, or more workers.

@@ -8,6 +8,8 @@ namespace {
 // The entries of the scaled matrix are at most 2. Refinement repairs growth up to about these figures.
 constexpr double kMostGrowthFp64 = 1e10;
 constexpr double kMostGrowthFp32 = 1e5;
+// Lifted rows begin with entries of up to 1e11.
+constexpr double kMostGrowthWhenLifted = 1e13;
 // A zero pivot shows only that the condition times the growth is beyond FP64. So it counts as proof with next
 // to no growth, or with as much as any large matrix has, once its columns are in a random order.
 constexpr double kSlightGrowth = 64, kOrdinaryGrowth = 1e4;
@@ -52,8 +54,8 @@ std::optional<AttemptFailure> flaw_in(const numeric::Scaling& scaling) {
 }
 
 std::optional<AttemptFailure> doomed(const pb::Attempt& attempt, const lu::Growth& growth) {
-  const bool low = attempt.precision() == pb::FP32;
-  const double limit = low ? kMostGrowthFp32 : kMostGrowthFp64;
+  const bool low = attempt.precision() == pb::FP32, compressed = attempt.method() == pb::LOW_RANK;
+  const double limit = low ? kMostGrowthFp32 : compressed ? kMostGrowthWhenLifted : kMostGrowthFp64;
   if (growth.max_u > limit || growth.max_multiplier > limit) {
     return AttemptFailure{"growth",
                           fmt::format("elements grew during elimination: max|U| = {:.2g}, max|L| = {:.2g}",
@@ -61,6 +63,7 @@ std::optional<AttemptFailure> doomed(const pb::Attempt& attempt, const lu::Growt
   }
   if (!growth.zero_pivot) return std::nullopt;
   if (low) return AttemptFailure{"ill_conditioned", "pivots vanish in single precision"};
+  if (compressed) return AttemptFailure{"ill_conditioned", "pivots vanish in the compressed matrix"};
   const double grown = std::max(growth.max_u, growth.max_multiplier);
   if (grown > (attempt.shuffled_columns() ? kOrdinaryGrowth : kSlightGrowth)) {
     return AttemptFailure{

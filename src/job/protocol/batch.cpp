@@ -88,7 +88,7 @@ With<wire::RefinedBatch> encode(const RefinedBatch& batch) {
 
 RefinedBatch decode(const With<wire::RefinedBatch>& batch) {
   const pb::Accuracy& accuracy = batch.message.accuracy();
-  validate(is_below(batch.message.verdict(), int(Verdict::undetermined) + 1), "a batch has a known verdict");
+  validate(is_below(batch.message.verdict(), int(Verdict::too_soft) + 1), "a batch has a known verdict");
   return {{.verdict = Verdict(batch.message.verdict()),
            .reason = batch.message.reason(),
            .warning = accuracy.warning(),

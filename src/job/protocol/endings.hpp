@@ -13,11 +13,17 @@ inline AttemptFailure attempt_failure_of(const numeric::Findings& answer) {
   if (answer.verdict == Verdict::undetermined) return {"undetermined", answer.reason, true};
   if (answer.verdict == Verdict::ill_conditioned) return {"ill_conditioned", answer.reason};
   if (answer.verdict == Verdict::too_rough) return {"too_rough", answer.reason};
+  if (answer.verdict == Verdict::too_soft) return {"too_soft", answer.reason};
   return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
 }
 
 inline AttemptFailure has_strays() {
   return {"scattered", "the rows have large entries in columns all over the model"};
+}
+
+inline AttemptFailure has_chains() {
+  return {"penalties",
+          "many rows have penalties beside which single precision would lose their other entries"};
 }
 
 // A column with a zero pivot depends on those before it, so its unknown is one that moves.

@@ -1,6 +1,7 @@
 #include "job/protocol/fine_layout.hpp"
 
 #include "numeric/low_rank/fine/digits.hpp"
+#include "numeric/low_rank/fine/strip.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -63,6 +64,8 @@ FineLayout FineLayout::decode(const wire::FineLayout& message, Index blocks, Ind
 
 template <numeric::Entry E>
 Buffer BlockVectors::pack(numeric::View<const E> x, double tolerance) const {
+  // A copy of more digits is of lifted rows, whose penalties would magnify any rounding.
+  if (tolerance < kNineDigits) tolerance = 0;
   Bytes most = 0;
   for_each_run(*this, x, [&](auto numbers) { most += digits::largest_size(std::ssize(numbers)); });
   const Buffer packed = Buffer::allocate(most);

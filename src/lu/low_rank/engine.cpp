@@ -218,9 +218,11 @@ class TypedEngine final : public Engine {
 
 std::unique_ptr<Engine> Engine::create(Dtype dtype, std::shared_ptr<const Tiling> tiling, Accuracy accuracy,
                                        PanelDigest origin, Bytes window) {
-  if (dtype == pb::COMPLEX128)
-    return std::make_unique<TypedEngine<std::complex<float>>>(std::move(tiling), accuracy, origin, window);
-  return std::make_unique<TypedEngine<float>>(std::move(tiling), accuracy, origin, window);
+  const auto create_for = [&]<class T>(T) -> std::unique_ptr<Engine> {
+    return std::make_unique<TypedEngine<T>>(std::move(tiling), accuracy, origin, window);
+  };
+  return dtype == pb::COMPLEX128 ? with_rough_scalar<numeric::Complex>(accuracy, create_for)
+                                 : with_rough_scalar<double>(accuracy, create_for);
 }
 
 }  // namespace farsolve::lu::low_rank

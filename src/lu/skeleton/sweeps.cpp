@@ -81,6 +81,6 @@ void sweep_group(const GroupFactors& factors, numeric::Op op, Sweep sweep, In<T>
   template Matrix<T> rows_to_send<T>(std::span<const Footprint* const>, Sweep, In<T>);          \
   template void take_back<T>(std::span<const Footprint* const>, Sweep, const Buffer&, View<T>); \
   template void sweep_group<T>(const GroupFactors&, numeric::Op, Sweep, In<T>, View<T>);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::lu::skeleton

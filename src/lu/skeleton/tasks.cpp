@@ -16,8 +16,10 @@ using numerics::Piece;
 // A gathered piece is two items: its sender's digest, and itself.
 constexpr Index kItemsPerPiece = 2;
 
-auto with_single(Dtype dtype, const auto& body) {
-  return dtype == pb::COMPLEX128 ? body(std::complex<float>{}) : body(float{});
+auto with_scalar(Dtype dtype, const Level& level, const auto& body) {
+  using numeric::low_rank::with_rough_scalar;
+  return dtype == pb::COMPLEX128 ? with_rough_scalar<numeric::Complex>(level.options.tiles, body)
+                                 : with_rough_scalar<double>(level.options.tiles, body);
 }
 
 std::vector<Index> all_of(Index count) {
@@ -126,7 +128,7 @@ bool are_sealed(const Plan& plan, TaskId gathering, const Results& pieces) {
 }
 
 Eliminate survey(Dtype dtype, const Level& level, Index group, const Results& row, const Results& column) {
-  return with_single(dtype, [&]<class T>(T) -> Eliminate {
+  return with_scalar(dtype, level, [&]<class T>(T) -> Eliminate {
     return [&level, surroundings = numerics::survey<T>(level, group, unpacked<T>(row), unpacked<T>(column))](
                const Results& earlier_pieces) {
       std::vector<Piece> pieces;
@@ -143,7 +145,7 @@ Results remainder(Dtype dtype, const Level& level, const Merger& merger, Index g
   add_pieces(level, later_pieces, pieces);
   std::ranges::sort(pieces, {}, &Piece::from);
   Results results;
-  with_single(dtype, [&]<class T>(T) {
+  with_scalar(dtype, level, [&]<class T>(T) {
     for (const PackedTiles& tile :
          numerics::remaining_rows<T>(level, merger, group, unpacked<T>(row), pieces))
       results.push_back(tile.bytes());
@@ -155,7 +157,7 @@ Buffer merged_tile(Dtype dtype, const Level& level, const Merger& merger, Index 
                    std::span<const Results> remainders) {
   std::vector<PackedTiles> rows;
   for (const Results& of_member : remainders) rows.emplace_back(of_member.at(j));
-  return with_single(dtype,
+  return with_scalar(dtype, level,
                      [&]<class T>(T) { return numerics::merged_tile<T>(level, merger, i, j, rows).bytes(); });
 }
 

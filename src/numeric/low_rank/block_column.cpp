@@ -45,7 +45,7 @@ std::vector<Index> skeleton_of(const Tile<T>& tile) {
 template <Scalar T>
 double frobenius_norm(const Matrix<T>& a) {
   double squares = std::numeric_limits<double>::min();
-  for (const double number : a.buffer().template as<float>()) squares += number * number;
+  for (const double number : a.buffer().template as<RealOf<T>>()) squares += number * number;
   return std::sqrt(squares);
 }
 
@@ -171,7 +171,7 @@ Panel BlockColumn<T>::finish(Multipliers multipliers) const {
   for (Index i = 0; i < width; ++i) inverse.right(i, i) = 1;
   diagonal_->solve_from_right(inverse.right);
   return {std::move(multipliers), PackedTiles::pack<T>(std::span(tiles_).first(number_), accuracy_),
-          PackedTiles::pack<T>({&inverse, 1}, 32)};
+          PackedTiles::pack<T>({&inverse, 1}, kAllBits<T>)};
 }
 
 template <Scalar T>
@@ -263,6 +263,6 @@ Bytes BlockColumn<T>::size() const {
 #define INSTANTIATE(T)     \
   template struct Step<T>; \
   template class BlockColumn<T>;
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

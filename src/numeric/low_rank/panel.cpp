@@ -82,6 +82,6 @@ Panel Panel::decode(const Tiling& tiling, const Buffer& bytes) {
 
 #define INSTANTIATE(T) \
   template Multipliers Multipliers::pack<T>(const Tiling&, const Pivots&, std::span<const Tile<T>>, Accuracy);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

@@ -1,6 +1,7 @@
 #include "numeric/low_rank/reference.hpp"
 
 #include "numeric/low_rank/cross/cross_strip.hpp"
+#include "numeric/low_rank/ordering/lifting.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
 #include "numeric/system/adjoint_products.hpp"
 #include "numeric/system/doubled_products.hpp"
@@ -59,32 +60,32 @@ std::vector<Strip> strips_of(const LocalMatrix<E>& a, const LocalModel& model, c
   return strips;
 }
 
-template <Entry E>
-ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy, Index levels)
+template <Entry E, Scalar T>
+ReferenceLu<E, T>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy, Index levels)
     : a_(std::move(a)),
       analysis_(std::move(analysis)),
       copy_(a_, analysis_, accuracy),
       factors_(analysis_.tiling, copy_.take_columns(), skeleton::options_for(accuracy, levels), a_.for_each) {
 }
 
-template <Entry E>
-ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, const LocalModel& model, Analysis analysis, Accuracy accuracy,
-                            Index levels)
+template <Entry E, Scalar T>
+ReferenceLu<E, T>::ReferenceLu(LocalMatrix<E> a, const LocalModel& model, Analysis analysis,
+                               Accuracy accuracy, Index levels)
     : a_(std::move(a)),
       analysis_(std::move(analysis)),
       copy_(a_, analysis_, strips_of(a_, model, analysis_, accuracy)),
       factors_(analysis_.tiling, copy_.take_columns(), skeleton::options_for(accuracy, levels), a_.for_each) {
 }
 
-template <Entry E>
-Matrix<E> ReferenceLu<E>::solve(Op op, View<const E> b) const {
-  const Matrix<T> y = analysis_.to_positions<E>(op, b);
+template <Entry E, Scalar T>
+Matrix<E> ReferenceLu<E, T>::solve(Op op, View<const E> b) const {
+  const Matrix<T> y = analysis_.to_positions<E, T>(op, b);
   factors_.solve(op, y);
-  return analysis_.from_positions<E>(op, y);
+  return analysis_.from_positions<E, T>(op, y);
 }
 
-template <Entry E>
-RemoteSystem<E> ReferenceLu<E>::as_system() const {
+template <Entry E, Scalar T>
+RemoteSystem<E> ReferenceLu<E, T>::as_system() const {
   const auto multiply = [this](View<const E> x, Summation summation) {
     const auto products = Products<E>::zeros(a_.n, x.cols, summation);
     pass_over(a_, [&](Index, Index first, RowBlock<E> block) {
@@ -101,12 +102,12 @@ RemoteSystem<E> ReferenceLu<E>::as_system() const {
     return products.sums().signed_sum;
   };
   return {.scaling = analysis_.scaling,
-          .factor_roundoff = std::numeric_limits<float>::epsilon() / 2,
+          .factor_roundoff = std::numeric_limits<RealOf<T>>::epsilon() / 2,
           .solve = [this](Op op, View<const E> b) { return solve(op, b); },
           .multiply = multiply,
           .rough = true,
           .fine = copy_.fine(),
-          .ties = analysis_.ties<E>(),
+          .ties = analysis_.ties<E>(std::same_as<T, E>),
           .multiply_adjoint = multiply_adjoint};
 }
 
@@ -125,6 +126,11 @@ Analysis analyse(const LocalMatrix<E>& a, Index width) {
 template <Entry E>
 Analysis analyse(const LocalMatrix<E>& a, Index width, const TransposedScaling& scaling) {
   return analyse(surveyor_of(a), scaling, width);
+}
+
+template <Entry E>
+void lift(const LocalMatrix<E>& a, Analysis& analysis) {
+  lift(surveyor_of(a), analysis);
 }
 
 template <Entry E>
@@ -148,6 +154,8 @@ std::optional<Analysis> analyse(const LocalModel& model, Index width) {
   template std::vector<Strip> strips_of(const LocalMatrix<E>&, const LocalModel&, const Analysis&, \
                                         Accuracy);                                                 \
   template class ReferenceLu<E>;                                                                   \
+  template class ReferenceLu<E, E>;                                                                \
+  template void lift(const LocalMatrix<E>&, Analysis&);                                            \
   template Analysis analyse<E>(const LocalMatrix<E>&, Index);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

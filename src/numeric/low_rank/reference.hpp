@@ -20,11 +20,9 @@ std::vector<Strip> strips_of(const LocalMatrix<E>& a, const LocalModel& model, c
                              Accuracy accuracy);
 
 // The whole low-rank LU in one process. The workers of a cluster compute the same bits.
-template <Entry E>
+template <Entry E, Scalar T = LowPrecision<E>>
 class ReferenceLu {
  public:
-  using T = LowPrecision<E>;
-
   // With at most so many levels of skeleton rounds.
   ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy, Index levels = 0);
   // From the model's tiles. Only refinement reads the rows.
@@ -51,6 +49,8 @@ class ReferenceLu {
 
 template <Entry E>
 Analysis analyse(const LocalMatrix<E>& a, Index width);
+template <Entry E>
+void lift(const LocalMatrix<E>& a, Analysis& analysis);
 // In the scales of the transpose's equations.
 template <Entry E>
 Analysis analyse(const LocalMatrix<E>& a, Index width, const TransposedScaling& scaling);

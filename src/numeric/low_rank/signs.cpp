@@ -8,6 +8,7 @@ namespace {
 
 // As it was packed, since that is what solves use.
 bool is_negative(const PackedTiles& inverse) {
+  if (inverse.is_fp64()) return SquareLu<double>(expand(inverse.unpack<double>(0))).is_negative();
   return SquareLu<double>(converted<double, float>(expand(inverse.unpack<float>(0)))).is_negative();
 }
 

@@ -83,6 +83,6 @@ void substitute(const Tiling& tiling, const Panel& panel, Op op, Sweep sweep, Vi
 #define INSTANTIATE(T)                                                                \
   template void substitute<T>(const Tiling&, const Panel&, Op, Sweep, View<T>, Index, \
                               const skeleton::ForEach&);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

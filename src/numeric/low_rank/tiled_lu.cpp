@@ -69,6 +69,6 @@ void TiledLu<T>::solve_from(std::size_t level, Op op, View<T> y, const skeleton:
 }
 
 #define INSTANTIATE(T) template class TiledLu<T>;
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

@@ -20,6 +20,12 @@ constexpr double kStandsStill = 0.9;
 constexpr Index kStillSteps = 3;
 constexpr Index kMostSoftMotions = 64, kDirectionsPerSoftMotion = 3;
 constexpr double kSharpResidual = 1e-3;
+constexpr double kSoftInSingles = 1e6;
+constexpr Index kMostStalls = 2;
+// With tight factors: a direction is a soft motion if it is so much longer than its image, and so many are
+// renewed or parked. See renew().
+constexpr double kSoftLength = 1e7;
+constexpr Index kMostRenewed = 16, kMostRenewals = 3;
 // That a correction aims at, if it iterates on the stored matrix.
 constexpr double kAccuracyWithoutCopy = 1e-9;
 
@@ -263,7 +269,7 @@ void Corrector<E>::step(Cycle& cycle) {
     if (max_abs<E>(solved) == kInfinity) return;
     cycle.learn_soft_motions(solved);
     directions = Matrix<E>::copy_of(solved);
-    if (system_.ties) return;  // they would magnify the rounding
+    if (system_.ties || system_.is_tight()) return;  // they would magnify the rounding
     for (Index k = 0; k < directions.cols; ++k) round_to_low_precision(directions.col_range(k, k + 1));
   });
   const auto images = directions.cols > 0 ? copy_->multiply(op_, directions) : std::nullopt;  // F·u
@@ -305,24 +311,91 @@ void Corrector<E>::finish_beside_a_pass(std::optional<Cycle>& cycle, View<const 
   });
 }
 
+// A soft motion is found as a small difference of many directions, and its image keeps all their rounding
+// errors: about 1e-10 of its length, however good the copy is. So it is multiplied again, and the others go.
+template <Entry E>
+void Corrector<E>::renew(Group& group, View<E> motions) {
+  const auto images = motions.cols > 0 ? copy_->multiply(op_, motions) : std::nullopt;
+  system_.compute([&] {
+    group.directions.clear();
+    if (!images || !(max_abs<E>(*images) < kInfinity)) return;
+    const Matrix<E> mixed = Matrix<E>::copy_of(*images);
+    if (system_.ties) system_.ties->mix(op_, false, mixed);
+    group.directions.add(motions, mixed);
+    group.renewed = group.directions.longest();
+  });
+}
+
+// Returns whether any group had found a softer one since the last time.
+template <Entry E>
+bool Corrector<E>::renew_soft_motions() {
+  bool found = false;
+  for (auto& [number, group] : groups_) {
+    if (!(group.directions.longest() > std::max(kSoftLength, 10 * group.renewed))) continue;
+    probe("numeric.renewed_soft_motions");
+    renew(group, group.directions.longest_ones(kMostRenewed));
+    found = true;
+  }
+  return found;
+}
+
+// Finding the soft motions takes a dozen steps, and the verdict turns to and fro.
+template <Entry E>
+void Corrector<E>::turn_to(Op op) {
+  if (std::exchange(op_, op) == op) return;
+  auto returning = std::exchange(parked_, {});
+  for (const auto& [number, group] : groups_) {
+    if (group.renewed > 0) parked_[number] = group.directions.longest_ones(kMostRenewed);
+  }
+  groups_.clear();
+  for (auto& [number, motions] : returning)
+    renew(groups_.try_emplace(number, system_.n(), capacity_).first->second, motions);
+}
+
+// A renewed motion's image has its rounding, which any load shares in. So the factors go first: or else a
+// load that excites no soft motion would get a huge one, and lose its digits when that is taken away again.
+template <Entry E>
+void Corrector<E>::begin(std::optional<Cycle>& cycle, View<const E> residuals,
+                         std::span<const Request> requests) {
+  Matrix<E> solved;
+  std::optional<Matrix<E>> images;
+  if (std::ranges::any_of(groups_, [](const auto& entry) { return entry.second.renewed > 0; })) {
+    solved = solve(op_, residuals);
+    if (max_abs<E>(solved) < kInfinity) images = copy_->multiply(op_, solved);
+  }
+  system_.compute([&] {
+    const bool is_ahead = images && max_abs<E>(*images) < kInfinity;
+    const typename Cycle::State start{
+        Matrix<E>::copy_of(residuals),
+        is_ahead ? Matrix<E>::copy_of(solved) : Matrix<E>::zeros(residuals.rows, residuals.cols)};
+    for (Index k = 0; is_ahead && k < residuals.cols; ++k) {
+      for (Index i = 0; i < residuals.rows; ++i) start.left(i, k) -= (*images)(i, k);
+    }
+    cycle.emplace(*this, start, requests, accuracy());
+  });
+}
+
 template <Entry E>
 Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const Request> requests,
                                 std::optional<double> check_at) {
   if (!(was_fine_ = has_hope_)) return solve(op, residuals);
-  if (std::exchange(op_, op) != op) groups_.clear();
+  turn_to(op);
   std::optional<Cycle> cycle;
-  system_.compute([&] {
-    const typename Cycle::State start{Matrix<E>::copy_of(residuals),
-                                      Matrix<E>::zeros(residuals.rows, residuals.cols)};
-    cycle.emplace(*this, start, requests, accuracy());
-  });
+  begin(cycle, residuals, requests);
   while (check_at && !cycle->has_fallen_to(*check_at)) step(*cycle);
   if (check_at && was_fine_ && !cycle->has_stalled())
     finish_beside_a_pass(cycle, residuals, requests, *check_at);
   while (!cycle->is_over()) step(*cycle);
+  for (Index k = 0; k < kMostRenewals && system_.is_tight() && was_fine_ && renew_soft_motions(); ++k) {
+    begin(cycle, residuals, requests);
+    while (!cycle->is_over()) step(*cycle);
+  }
   for (const auto& [number, group] : groups_)
     magnification_ = worst(magnification_, group.directions.longest());
-  if (cycle->has_stalled()) has_hope_ = was_fine_ = false;
+  // A stall among soft motions is given more time, since the copy tells in two passes whether they are held.
+  const bool goes_on = system_.may_give_way && magnification_ >= kSoftInSingles && stalls_ < kMostStalls;
+  stalls_ += cycle->has_stalled();
+  if (cycle->has_stalled() && !goes_on) has_hope_ = was_fine_ = false;
   if (!was_fine_) probe("numeric.went_on_without_the_copy"), groups_.clear();
   return cycle->corrections();
 }
@@ -330,7 +403,7 @@ Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const 
 template <Entry E>
 void Corrector<E>::leave_the_copy() {
   copy_ = stored_as_copy(system_), has_hope_ = true;
-  groups_.clear();
+  groups_.clear(), parked_.clear();
 }
 
 template <Entry E>

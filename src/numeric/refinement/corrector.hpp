@@ -57,13 +57,18 @@ class Corrector {
     Directions<E> directions;
     Deflation<E> soft_motions;
     bool has_stood_still = false;
+    double renewed = 0;  // the longest direction, when their images were last multiplied out
   };
   using Groups = std::map<Index, Group>;
 
   Matrix<E> iterate(Op op, View<const E> residuals, std::span<const Request> requests,
                     std::optional<double> check_at = {});
   Matrix<E> solve(Op op, View<const E> loads) const;
+  void begin(std::optional<Cycle>& cycle, View<const E> residuals, std::span<const Request> requests);
   void step(Cycle& cycle);
+  void turn_to(Op op);
+  void renew(Group& group, View<E> motions);
+  bool renew_soft_motions();
   void finish_beside_a_pass(std::optional<Cycle>& cycle, View<const E> residuals,
                             std::span<const Request> requests, double share);
 
@@ -74,7 +79,9 @@ class Corrector {
   bool has_hope_ = system_.fine.has_value(), was_fine_ = false;
   Op op_ = Op::plain;  // that the directions are of
   Groups groups_;
+  std::map<Index, Matrix<E>> parked_;  // by group: the soft motions of the other op, with tight factors
   double magnification_ = 0;
+  Index stalls_ = 0;
 };
 
 }  // namespace farsolve::numeric

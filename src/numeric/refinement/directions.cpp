@@ -89,6 +89,24 @@ void Directions<E>::reduce(View<E> residuals, View<E> solutions, Index first) co
   subtract<E>(residuals, Op::plain, images_.col_range(first, size()), shares);
 }
 
+template <Entry E>
+std::vector<Index> Directions<E>::places_of_longest(Index most) const {
+  std::vector<Index> places(size());
+  std::iota(places.begin(), places.end(), 0);
+  std::ranges::stable_sort(places, std::greater(), [&](Index k) { return lengths_[k]; });
+  places.resize(std::min(most, size()));
+  std::ranges::sort(places);
+  return places;
+}
+
+template <Entry E>
+Matrix<E> Directions<E>::longest_ones(Index most) const {
+  const std::vector<Index> places = places_of_longest(most);
+  const Matrix<E> chosen(n_, std::ssize(places));
+  for (Index k = 0; k < chosen.cols; ++k) std::copy_n(u_.column(places[k]), n_, chosen.column(k));
+  return chosen;
+}
+
 // The long ones are the model's soft motions, in which rough factors are furthest off.
 template <Entry E>
 void Directions<E>::make_room(Index count) {
@@ -96,11 +114,7 @@ void Directions<E>::make_room(Index count) {
   if (u_.cols == 0) u_ = Matrix<E>(n_, capacity_), images_ = Matrix<E>(n_, capacity_);
   if (size() + count <= capacity_) return;
   probe("numeric.dropped_directions");
-  std::vector<Index> kept(size());
-  std::iota(kept.begin(), kept.end(), 0);
-  std::ranges::stable_sort(kept, std::greater(), [&](Index k) { return lengths_[k]; });
-  kept.resize(std::min(capacity_ - count, capacity_ * 2 / 3));
-  std::ranges::sort(kept);
+  const std::vector<Index> kept = places_of_longest(std::min(capacity_ - count, capacity_ * 2 / 3));
   for (Index place = 0; place < std::ssize(kept); ++place) {
     if (kept[place] == place) continue;
     std::copy_n(u_.column(kept[place]), n_, u_.column(place));

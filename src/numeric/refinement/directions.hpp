@@ -23,7 +23,12 @@ class Directions {
   // Takes from the residuals all that the directions from `first` on can, and adds that to the solutions.
   void reduce(View<E> residuals, View<E> solutions, Index first) const;
 
+  void clear() { lengths_.clear(), longest_ = 0; }
+  // A copy of so many of the longest, at most, in their order.
+  Matrix<E> longest_ones(Index most) const;
+
  private:
+  std::vector<Index> places_of_longest(Index most) const;
   void orthogonalise(View<E> u, View<E> images, Index first) const;
   void make_room(Index count);
 

@@ -153,7 +153,10 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
       Refinement& one = *active[k];
       one.record(measurements[k], tools);
       const Index patience = paced && !one.is_homogeneous() ? kMaxSteps : patience_for(system);
-      if (fine && one.has_arrived(gate)) {
+      // Where the condition is huge, rounding leaves a side column more residual than its goal allows.
+      const bool is_at_floor = system.is_tight() && !one.is_rhs() && !one.is_homogeneous() &&
+                               one.best().errors.unguarded <= kLoadGoal.tolerable;
+      if (fine && (one.has_arrived(gate) || is_at_floor)) {
         one.settle_on_best();
       } else if (!one.finished(patience) || (!system.low_precision() && one.go_on_without_zeros(gate))) {
         if (system.fine) one.note_terms(measurements[k]);

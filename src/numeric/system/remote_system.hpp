@@ -84,11 +84,15 @@ struct RemoteSystem {
   EntryErrors entry_errors = {};
   std::optional<FineCopy<E>> fine = {};
   std::optional<Ties<E>> ties = {};
+  // Tight factors are to be had. So these rough ones give way, where they would crawl on the stored matrix.
+  bool may_give_way = false;
   // Sᴴ·Y from the stored input. Rough factors need it to estimate a softness of which they know nothing.
   std::function<Matrix<E>(View<const E> y)> multiply_adjoint = {};
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   Index rhs_of(Index column) const { return first_rhs + column / columns_per_rhs; }
+  // Rough factors in FP64, with a copy that shows the softest motions.
+  bool is_tight() const { return rough && factor_roundoff <= kEpsilon && fine; }
   bool low_precision() const { return rough || factor_roundoff > kEpsilon; }
 };
 

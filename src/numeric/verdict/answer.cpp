@@ -20,8 +20,9 @@
 namespace farsolve::numeric {
 namespace {
 
-// From here on, only FP64 factors can tell the condition, or measure the error of x.
-constexpr double kDoubtfulCondition = 1e11, kDoubtfulDespiteTies = 1e14;
+// From here on, only FP64 factors can tell the condition, or measure the error of x. Ties, and tight factors,
+// put that off until only dense ones can.
+constexpr double kDoubtfulCondition = 1e11, kDoubtfulIfTight = 1e14;
 // Of ‖y‖ / ‖c‖. Noise in place of a zero can hold a model, and then x is huge although every digit is right.
 constexpr double kSuspectSize = 1e11;
 // From this order on, a dense solve takes longer than thirty passes.
@@ -40,8 +41,9 @@ constexpr double kHopelessResidual = 100;
 
 template <Entry E>
 double doubtful_condition(const RemoteSystem<E>& system) {
+  if (system.is_tight()) return kDoubtfulIfTight;
   return std::min(kDoubtfulCondition * (system.ties && system.fine ? system.ties->magnification : 1),
-                  kDoubtfulDespiteTies);
+                  kDoubtfulIfTight);
 }
 
 std::string followed_by(std::string text, std::string_view sentence) {
@@ -549,7 +551,13 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   Answer<E> answer = search.emplace(counted, look, b).run();
   const bool deserves_patience =
       system.rough && !counted.fine && (system.ties || system.n() >= kWorthPatience);
-  if ((system.fine || deserves_patience) && copy_may_be_to_blame(answer)) {
+  // A soft motion has been proven, which tight factors take far fewer passes to judge. They in turn may make
+  // so much of a null vector that only plain steps show it for one.
+  const bool is_soft = answer.verdict == Verdict::ill_conditioned;
+  if (is_soft && system.may_give_way && answer.condition_estimate < kDoubtfulCondition) {
+    answer.verdict = Verdict::too_soft, answer.reason = kTooSoft;
+  } else if ((system.fine || deserves_patience) &&
+             (copy_may_be_to_blame(answer) || (is_soft && system.is_tight()))) {
     if (system.fine) probe("numeric.searched_again_without_the_copy");
     counted.fine = system.ties || deserves_patience ? std::optional(stored_as_copy(counted)) : std::nullopt;
     answer = search.emplace(counted, look, b).run();

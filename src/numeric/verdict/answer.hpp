@@ -15,6 +15,7 @@ enum class Verdict {
   unrepresentable,  // x overflows or underflows FP64; no other attempt can help
   too_rough,        // rough factors fell short, and a tenfold tighter tolerance may do
   undetermined,     // the entries do not fix x to a tenth, or no x in FP64 has a residual under 1%
+  too_soft,         // rough factors or their copy miss the softest motions, and give way to tight ones
 };
 
 // All of an answer but x.
@@ -51,6 +52,8 @@ struct Answer : Findings {
 // - Without one, that iteration runs on the stored A: at once if there are tight ties, and else as a second
 // try.
 // - The condition and the forward error come from refined solves, and may be handed on as a Certificate.
+// - Where that would take dozens of passes, factors that `may_give_way` end as `too_soft`. Tight ones, whose
+//   copy shows the soft motions, may judge a condition of up to 1e14.
 // - `singular` is proven by a product with the stored A, and final. With `ill_conditioned`, the reason
 //   states the suspicion, for the job's status.
 template <Entry E>

@@ -21,6 +21,8 @@ constexpr Index kMostCorrections = 12, kMostInquiries = 4, kRowsTried = 3;
 constexpr double kErrorPerCorrection = 2;
 // Of a load. With more, low-precision factors have not solved for it.
 constexpr double kMostResidual = 1e-3;
+// Unless tight ones have made it backward stable, and what is left is the rounding of the solution.
+constexpr double kMostAtFloor = 0.05;
 // A smaller one cannot be measured normwise, so then each row is made as right as it can be.
 constexpr double kLeastResidual = 1e-14;
 // In its unmended scale, t₁ + t₂ = 0 can miss the rule of 1% by the last bit of a traction. After so good a
@@ -350,8 +352,9 @@ class Inquiry {
       system_.compute([&] {
         for (; !questions_.empty() && asked.size() < candidates_.size() + 2; questions_.pop_front()) {
           Question& question = asked.emplace_back(std::move(questions_.front()));
-          const Goal normwise{&Errors::relative_residual, std::min(question.residual, kMostResidual),
-                              std::min(10 * question.residual, kMostResidual)};
+          const Goal normwise{
+              &Errors::relative_residual, std::min(question.residual, kMostResidual),
+              system_.is_tight() ? kMostAtFloor : std::min(10 * question.residual, kMostResidual)};
           question.load.y.resize(system_.n());
           batch.emplace_back(std::move(question.load),
                              question.residual >= kLeastResidual ? normwise : kLoadGoal);
@@ -361,8 +364,10 @@ class Inquiry {
       system_.compute([&] {
         for (std::size_t k = 0; k < batch.size(); ++k) {
           const double residual = batch[k].best().errors.relative_residual;
-          asked[k].doubt->found->is_measured &=
-              system_.low_precision() ? residual <= kMostResidual : residual < kInfinity;
+          const bool is_at_floor = system_.is_tight() && is_best_possible(batch[k]);
+          asked[k].doubt->found->is_measured &= system_.low_precision()
+                                                    ? residual <= (is_at_floor ? kMostAtFloor : kMostResidual)
+                                                    : residual < kInfinity;
           asked[k].take(batch[k]);
         }
       });

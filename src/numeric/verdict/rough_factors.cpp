@@ -11,8 +11,9 @@ namespace {
 // first pass forms S·y₀, and if e does not vanish, every pass measures S·e to the last bit.
 constexpr Goal kProbeGoal{&Errors::size, 1e-6, 1e-6};
 constexpr Goal kEstimateGoal{&Errors::relative_residual, 1e-4, 1e-4};
-// Ties may take the condition so far that the rounding of y alone leaves a larger residual.
-constexpr Goal kEstimateGoalWithTies{&Errors::relative_residual, 1e-4, 0.05};
+// Ties, or tight factors, may take the condition so far that the rounding of y alone leaves a larger
+// residual.
+constexpr Goal kEstimateGoalIfSoft{&Errors::relative_residual, 1e-4, 0.05};
 
 // A softness is ‖S·e‖₂ / ‖e‖₂ over the same for y₀, so the condition of S is at least its inverse.
 constexpr double kWorthPolishing = 1e-9;
@@ -21,6 +22,12 @@ constexpr double kBeyondFp32 = 1e-6;
 constexpr double kHopelessError = 0.9;
 // An estimate that is so many times less than the probe has proven has missed the weakest motion.
 constexpr double kMissedMotion = 2;
+// A pass with a copy that shows every motion takes far more than this factor from the probe's error.
+constexpr double kLeastGain = 30;
+// Under this condition, it is not softness that makes a copy fall short.
+constexpr double kSoftCondition = 1e8;
+// From here on, polishing may yet prove the matrix singular.
+constexpr double kNearlySingular = 1e13;
 // The rigid motions of two bodies.
 constexpr Index kMostNullVectors = 12;
 
@@ -43,10 +50,12 @@ bool stood_still(const Refinement<E>& probe) {
          probe.steps().end();
 }
 
-Goal probe_goal(const Scaling& scaling, double typical_stiffness) {
+// Tight factors recover soft motions too.
+template <Entry E>
+Goal probe_goal(const RemoteSystem<E>& system, double typical_stiffness) {
   Goal goal = kProbeGoal;
-  goal.null_stiffness = scaling.norm1 / kSingularCondition / 2;
-  goal.soft_stiffness = kWorthPolishing * typical_stiffness;
+  goal.null_stiffness = system.scaling.norm1 / kSingularCondition / 2;
+  if (!system.is_tight()) goal.soft_stiffness = kWorthPolishing * typical_stiffness;
   return goal;
 }
 
@@ -64,10 +73,15 @@ template <Entry E>
 double polished_condition(const Tools<E>& tools, const Trial<E>& probe, double typical) {
   const RemoteSystem<E>& system = tools.system;
   const Matrix<E> weakest = weakest_left_vectors(system);
-  Refinement<E> candidate(probe, probe_goal(system.scaling, typical));
+  Refinement<E> candidate(probe, probe_goal(system, typical));
   system.compute([&] { candidate.deflate(weakest); });
   Refinement<E>::refine(tools, {&candidate, 1});
   return proven_condition(candidate);
+}
+
+RoughFindings give_way(double condition, const Scaling& scaling) {
+  farsolve::probe("numeric.gave_way_to_tight_factors");
+  return {Verdict::too_soft, kTooSoft, {.scaled = condition / scaling.norm1}};
 }
 
 template <Entry E>
@@ -83,6 +97,7 @@ RoughFindings judge_lost_probe(const Tools<E>& tools, Refinement<E>& probe) {
                         steps.size())};
   }
   double condition = proven_condition(probe);
+
   if (condition < kSingularCondition && softness <= kWorthPolishing)
     condition = std::max(condition, polished_condition(tools, probe.trial(), typical));
   std::string null_vector;
@@ -94,6 +109,18 @@ RoughFindings judge_lost_probe(const Tools<E>& tools, Refinement<E>& probe) {
   return {Verdict::ill_conditioned, suspicion(evidence, null_vector), inverse};
 }
 
+// The probe's error has become a motion that the copy does not show, and has stopped getting softer well
+// short of a null vector's. Each solve from here on would take dozens of passes.
+template <Entry E>
+bool is_stuck_on_a_soft_motion(const Refinement<E>& probe) {
+  const std::vector<RefinementStep>& steps = probe.steps();
+  if (steps.size() < 3 || probe.tolerable()) return false;
+  const Errors &before = steps.end()[-2].errors, &last = steps.back().errors;
+  return last.size > before.size / kLeastGain && last.stiffness > before.stiffness / 2 &&
+         last.stiffness <= kBeyondFp32 * steps[0].errors.stiffness &&
+         proven_condition(probe) < kNearlySingular;
+}
+
 // Puts the two `magnified` right-hand sides behind the probe, and refines all that is not yet.
 template <Entry E>
 RoughFindings estimate_with(const Tools<E>& tools, std::vector<Refinement<E>>& batch, Index probe,
@@ -103,10 +130,18 @@ RoughFindings estimate_with(const Tools<E>& tools, std::vector<Refinement<E>>& b
   for (Index k = 0; k < magnified.cols; ++k) {
     const E* const c = magnified.column(k);
     batch.emplace_back(Trial<E>{.c = Vector<E>(c, c + system.n()), .y = Vector<E>(system.n())},
-                       system.ties ? kEstimateGoalWithTies : kEstimateGoal);
+                       system.ties || system.is_tight() ? kEstimateGoalIfSoft : kEstimateGoal);
+  }
+  for (std::size_t steps = 0; steps < batch[probe].steps().size();) {
+    steps = batch[probe].steps().size();
+    Refinement<E>::refine(tools, batch, 1);
+    // No further pass can undo that proof.
+    if (!batch[probe].tolerable() && proven_condition(batch[probe]) >= kSingularCondition)
+      return judge_lost_probe(tools, batch[probe]);
+    if (system.may_give_way && corrector.was_fine() && is_stuck_on_a_soft_motion(batch[probe]))
+      return give_way(proven_condition(batch[probe]), system.scaling);
   }
   Refinement<E>::refine(tools, batch);
-
   if (!batch[probe].tolerable()) return judge_lost_probe(tools, batch[probe]);
   if (!std::ranges::all_of(batch, [&](const Refinement<E>& each) { return each.acceptable(gate); }))
     return {Verdict::too_rough, "Refinement with the low-rank factors stalled short of full accuracy."};
@@ -131,7 +166,7 @@ RoughFindings refine_with_rough_factors(const Tools<E>& tools, std::vector<Refin
   });
   system.both([&] { Refinement<E>::refine(tools, batch, 1); },
               [&] { magnified = most_magnified_rhs(system); });
-  batch[probe].set_goal(probe_goal(system.scaling, batch[probe].steps()[0].errors.stiffness));
+  batch[probe].set_goal(probe_goal(system, batch[probe].steps()[0].errors.stiffness));
   RoughFindings findings = estimate_with<E>(tools, batch, probe, magnified);
   if (findings.verdict != Verdict::solved) return findings;
 
@@ -143,6 +178,9 @@ RoughFindings refine_with_rough_factors(const Tools<E>& tools, std::vector<Refin
   const bool is_blind =
       has_missed() || (system.fine && (corrector.has_stalled() || stood_still(batch[probe])));
   const double most_weight = system.ties ? system.ties->magnification : 1;
+  const double condition = system.scaling.norm1 * std::max(proven, findings.inverse.scaled);
+  if (is_blind && system.may_give_way && condition >= kSoftCondition)
+    return give_way(condition, system.scaling);
   if (is_blind) farsolve::probe("numeric.left_a_copy_that_hides_a_motion"), corrector.leave_the_copy();
   if (is_blind || corrector.magnification() * most_weight > findings.inverse.scaled) {
     farsolve::probe("numeric.estimated_the_condition_again");

@@ -15,6 +15,8 @@ struct RoughFindings {
 };
 
 inline constexpr Index kColumnsBesideLoads = 3;
+inline constexpr const char* kTooSoft =
+    "The model has motions that are too soft for low-rank factors in single precision.";
 
 // Refines the batch. In the same passes it refines three more columns, which it appends: a probe whose
 // solution is known, and the two right-hand sides that the factors magnify most.

@@ -162,9 +162,9 @@ void LowRankAuditor::check_sweep(const Event& reply, const With<wire::SweepSlab>
   const LowRankReplay& replay = replay_of(request.epoch());
   const auto slab = replay.between(slab_ends_[{request.epoch(), request.slab() - 1}], request.digest());
   if (slab.empty()) return probe("audit.sweep_not_judged");
-  const bool is_complex = epochs_.at(request.epoch())->record.dtype() == pb::COMPLEX128;
-  const Buffer expected =
-      (is_complex ? sweep<std::complex<float>> : sweep<float>)(replay.tiling(), slab, asked);
+  const Buffer expected = job::with_scalar(epochs_.at(request.epoch())->record, [&]<class T>(T) {
+    return sweep<T>(replay.tiling(), slab, asked);
+  });
   expect(reply.packet->payload.view() == expected.view(),
          "{} swept slab {} with other panels than those of epoch {}", reply.from, request.slab(),
          request.epoch());

@@ -39,9 +39,10 @@ LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt, b
       return;
     }
     const auto scales = special_scales(attempt, rows);
-    const Analysis analysis =
+    Analysis analysis =
         scales ? analyse(a, attempt.panel_width(), *scales) : analyse(a, attempt.panel_width());
     has_strays_ = analysis.has_strays;
+    if (accuracy_.is_fp64()) lift(a, analysis);
     tiling_ = std::make_shared<Tiling>(analysis.tiling);
     columns_ = compress_all(a, analysis, accuracy_);
   });
@@ -55,6 +56,7 @@ void LowRankReplay::check_link(Index number, const Buffer& link, std::string_vie
 }
 
 bool factors_are_too_rough(const System& system, const pb::Attempt& attempt) {
+  if (attempt.precision() == pb::FP64) return false;
   constexpr Index kSteps = 8;
   constexpr double kLeastKept = 0.3;  // of the error, in a step
   return job::with_entry(attempt.dtype(), [&]<class E>(E) {
@@ -121,8 +123,10 @@ void LowRankReplay::check(const Panel& panel, std::string_view whose) {
 bool LowRankReplay::judge(const PanelId& id, std::string_view whose) {
   const auto chain = chain_to(id.previous);
   if (!chain) return false;
-  const Panel panel =
-      dtype_ == pb::COMPLEX128 ? panel_after<std::complex<float>>(*chain) : panel_after<float>(*chain);
+  const Panel panel = job::with_entry(dtype_, [&]<class E>(E) {
+    return with_rough_scalar<E>(accuracy_, [&]<class T>(T) { return panel_after<T>(*chain); });
+  });
+  if (accuracy_.is_fp64()) probe("audit.fp64_panel");
   if (panel.lower.digest() != id.digest) {
     expect(excused_.contains(id.step), "panel {} of {} does not follow from the history that it names",
            id.step, whose);

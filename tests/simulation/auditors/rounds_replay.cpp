@@ -12,8 +12,8 @@ RoundsReplay::RoundsReplay(const pb::Attempt& attempt, const Tiling& tiling, ske
   const auto in_turn = [](Index count, const std::function<void(Index)>& work) {
     for (Index i = 0; i < count; ++i) work(i);
   };
-  levels_ = job::with_entry(dtype_, [&]<class E>(E) {
-    return skeleton::run_rounds<numeric::LowPrecision<E>>(skeleton_options(attempt), tiling, matrix, in_turn);
+  levels_ = job::with_scalar(attempt, [&]<class T>(T) {
+    return skeleton::run_rounds<T>(skeleton_options(attempt), tiling, matrix, in_turn);
   });
 }
 
@@ -73,8 +73,7 @@ Buffer swept(Dtype dtype, const Plan& plan, std::span<const skeleton::GroupFacto
     sent_starts.push_back(sent_starts.back() + footprint.rows(!request.forward()));
     back_starts.push_back(back_starts.back() + footprint.rows(request.forward()));
   }
-  return job::with_entry(dtype, [&]<class E>(E) {
-    using T = numeric::LowPrecision<E>;
+  const auto sweep_in = [&]<class T>(T) {
     const numeric::Matrix<T> sent(asked.payload, sent_starts.back(), request.rhs_count());
     const numeric::Matrix<T> back(back_starts.back(), sent.cols);
     for (std::size_t i = 0; i < groups.size(); ++i) {
@@ -83,7 +82,9 @@ Buffer swept(Dtype dtype, const Plan& plan, std::span<const skeleton::GroupFacto
                                    back.row_range(back_starts[i], back_starts[i + 1]));
     }
     return back.buffer();
-  });
+  };
+  return job::with_entry(
+      dtype, [&]<class E>(E) { return with_rough_scalar<E>(plan.level(0).options.tiles, sweep_in); });
 }
 
 }  // namespace farsolve::simulation

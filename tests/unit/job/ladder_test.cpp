@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "core/api/least_format.hpp"
 #include "job/protocol/attempt_failure.hpp"
 
 namespace farsolve::job {
@@ -336,6 +337,81 @@ TEST(LowRankLadder, ReusesFactorsOnlyOfAMethodThatTheJobAllows) {
   EXPECT_FALSE(scheduler::may_reuse(dense, low_rank));
   EXPECT_FALSE(scheduler::may_reuse(job_of(50'000, 0, true), low_rank));
   EXPECT_FALSE(scheduler::may_reuse(only_low_rank(job_of(50'000)), attempt_of(pb::FP32, 256)));
+}
+
+struct End {
+  std::string outcome;
+  Index passes = 0;
+  double condition = 0;
+};
+
+// The rungs of a large model, where the FP64 rung may be used.
+std::vector<std::string> climb_with_fp64(pb::Job& job, const std::vector<End>& ends) {
+  std::vector<std::string> rungs;
+  for (auto next = scheduler::next_attempt(job, 3e-4, true); next;
+       next = scheduler::next_attempt(job, {}, true)) {
+    if (next->method() == pb::LOW_RANK) next->set_skeleton_levels(scheduler::skeleton_levels(job, *next, {}));
+    rungs.push_back(fmt::format("{} {}{}", pb::Method_Name(next->method()),
+                                pb::Precision_Name(next->precision()),
+                                next->skeleton_levels() > 0 ? " rounds" : ""));
+    if (scheduler::is_fp64_rung(*next)) rungs.back() += fmt::format(" {:.0e}", next->fine_tolerance());
+    if (rungs.size() > ends.size()) break;
+    const End& end = ends[rungs.size() - 1];
+    next->set_outcome(end.outcome), next->set_passes(end.passes), next->set_compressed_bytes(end.passes);
+    job.mutable_accuracy()->set_condition_estimate(end.condition);
+    *job.add_attempts() = *next;
+  }
+  return rungs;
+}
+
+std::vector<std::string> climb_with_fp64(const std::vector<End>& ends) {
+  pb::Job job = job_of(50'000);
+  return climb_with_fp64(job, ends);
+}
+
+constexpr const char* kFirst = "LOW_RANK FP32 rounds";
+
+TEST(Ladder, GivesTheFp64RungACopyThatShowsTheSoftnessThatWasMeasured) {
+  EXPECT_THAT(climb_with_fp64({{"penalties"}}), ElementsAre(kFirst, "LOW_RANK FP64 rounds 3e-10"));
+  EXPECT_THAT(climb_with_fp64({{"too_soft", 4, 1e10}}), ElementsAre(kFirst, "LOW_RANK FP64 rounds 1e-12"));
+  EXPECT_THAT(climb_with_fp64({{"ill_conditioned", 7, 1e12}}),
+              ElementsAre(kFirst, "LOW_RANK FP64 rounds 1e-14"));
+}
+
+TEST(Ladder, SparesTheFp64RungWhatOnlyDenseFactorsCanJudgeOrWhatDoesNotCompress) {
+  const End nearly_singular{"ill_conditioned", 8, 7e15};
+  EXPECT_THAT(climb_with_fp64({nearly_singular, nearly_singular}),
+              ElementsAre(kFirst, "LOW_RANK FP32", "DENSE FP64"));
+  EXPECT_THAT(climb_with_fp64({{"scattered"}}), ElementsAre(kFirst, "DENSE FP32"));
+}
+
+TEST(Ladder, TakesTheFp64RungOnceAndThenGoesOnAsIfNothingHadGivenWay) {
+  const End soft{"too_soft", 4, 1e10}, rough{"too_rough", 9};
+  const char* const tight = "LOW_RANK FP64 rounds 1e-12";
+  EXPECT_THAT(climb_with_fp64({soft, {"out_of_memory"}, {"ill_conditioned", 30, 1e12}}),
+              ElementsAre(kFirst, tight, "LOW_RANK FP32", "DENSE FP64"));
+  EXPECT_THAT(climb_with_fp64({soft, rough, rough}),
+              ElementsAre(kFirst, tight, "LOW_RANK FP64 1e-12", "DENSE FP64"));
+  EXPECT_THAT(climb_with_fp64({soft, {"checkpoint_lost"}}),
+              ElementsAre(kFirst, tight, "LOW_RANK FP64 1e-12"));
+}
+
+TEST(Ladder, TriesTheFp64RungBeforeGoingDenseIfALargeModelLostItsProbe) {
+  const End lost{"inaccurate", 6};
+  EXPECT_THAT(climb_with_fp64({lost, lost}),
+              ElementsAre(kFirst, "LOW_RANK FP32", "LOW_RANK FP64 rounds 1e-12"));
+}
+
+TEST(Ladder, KeepsFp64LowRankFactorsFromFormatFourAndFromAJobThatAsksForDenseOnes) {
+  pb::Job job = job_of(50'000);
+  climb_with_fp64(job, {{"ill_conditioned", 7, 1e12}});
+  EXPECT_EQ(least_format(job), 4);
+  EXPECT_FALSE(scheduler::is_fp64_rung(scheduler::next_attempt(job).value()));
+
+  *job.add_attempts() = scheduler::next_attempt(job, {}, true).value();
+  EXPECT_EQ(least_format(job), 5);
+  EXPECT_TRUE(scheduler::may_reuse(job_of(50'000), job.attempts(1)));
+  EXPECT_FALSE(scheduler::may_reuse(job_of(50'000, 0, true), job.attempts(1)));
 }
 
 }  // namespace

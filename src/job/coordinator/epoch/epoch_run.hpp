@@ -41,7 +41,7 @@ struct Carried {
   std::optional<numeric::TransposedScaling> stated_scaling;
   std::optional<numeric::low_rank::Analysis> analysis;
   Index analysis_width = 0;
-  bool analysis_for_transpose = false;
+  bool analysis_for_transpose = false, analysis_is_lifted = false;
   std::uint64_t analysis_scales = 0;
   std::optional<pb::Job> owner;  // the job that it names, if that was solved
   ReplyCache reply_cache;

@@ -2,6 +2,7 @@
 
 #include "matrix/sample.hpp"
 #include "numeric/low_rank/compression/sample_places.hpp"
+#include "numeric/low_rank/ordering/lifting.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
 
 namespace farsolve::job::low_rank {
@@ -53,6 +54,10 @@ std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index 
   offload(Lane::compute, [&] { scaling = equilibrations.by_largest.scaling(); });
   if (auto attempt_failure = flaw_in(scaling)) return *attempt_failure;
   return analyse(surveyor_of(matrix), std::move(scaling), equilibrations.by_sum, width);
+}
+
+void lift(DistributedMatrix& matrix, Analysis& analysis) {
+  numeric::low_rank::lift(surveyor_of(matrix), analysis);
 }
 
 std::optional<AttemptFailure> find_flaw(DistributedMatrix& matrix) {

@@ -21,4 +21,7 @@ std::optional<AttemptFailure> find_flaw(DistributedMatrix& matrix);
 // Of a matrix that has none: in the scales of the transpose's equations, or in stated ones.
 Analysis analyse(DistributedMatrix& matrix, Index width, const numeric::TransposedScaling& scaling);
 
+// See numeric::low_rank::lift().
+void lift(DistributedMatrix& matrix, Analysis& analysis);
+
 }  // namespace farsolve::job::low_rank

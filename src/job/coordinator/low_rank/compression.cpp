@@ -111,8 +111,11 @@ Compression::Compression(const Services& services, JobJournal& job_journal, Work
 
 void Compression::plan(const Settings& settings, const pb::Job& job, pb::Attempt& attempt) {
   if (attempt.tolerance() == 0) return;
-  if (settings.fine_copy == 1) attempt.set_fine_tolerance(job.low_rank_allocation().fine_tolerance());
-  if (settings.fine_copy > 1) attempt.set_fine_tolerance(settings.fine_copy == 2 ? kNineDigits : kSixDigits);
+  const bool has_own_copy = scheduler::is_fp64_rung(attempt);
+  if (settings.fine_copy == 1 && !has_own_copy)
+    attempt.set_fine_tolerance(job.low_rank_allocation().fine_tolerance());
+  if (settings.fine_copy > 1 && !has_own_copy)
+    attempt.set_fine_tolerance(settings.fine_copy == 2 ? kNineDigits : kSixDigits);
   if (job.n() >= settings.sketch_from_n)
     attempt.set_samples(samples_for(attempt.fine_tolerance(), attempt.dtype() == pb::COMPLEX128));
 }

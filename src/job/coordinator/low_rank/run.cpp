@@ -47,11 +47,11 @@ bool Run::adopt(JobJournal& job_journal, const wire::FoundFactors& found) {
   return true;
 }
 
-void Run::pass_on_tiles(JobJournal& job_journal) {
-  const std::optional<pb::Attempt> next = scheduler::next_attempt(job_journal.job());
+void Run::pass_on_tiles(JobJournal& job_journal, const std::optional<pb::Attempt>& next) {
   const pb::Attempt attempt = job_journal.attempt();
   if (!next || next->method() != pb::LOW_RANK || next->tolerance() != attempt.tolerance() ||
       next->panel_width() != attempt.panel_width() || next->cross() != attempt.cross() ||
+      next->precision() != attempt.precision() ||
       next->scaled_for_transpose() != attempt.scaled_for_transpose())
     return;
   pb::Attempt heir = *next;
@@ -104,6 +104,7 @@ EpochRun::Ending Run::solve() {
   pass_hold_point("loading");
   if (auto attempt_failure = obtain_analysis()) return *attempt_failure;  // P·A·Q
   if (carried_.analysis->has_strays && scheduler::may_go_dense(job_journal_.job())) return has_strays();
+  if (carried_.analysis->has_chains && may_give_way()) return has_chains();
   if (job_journal_.attempt().skeleton_levels() > 0) {
     const Status taken_up = capture(
         [&] { rounds_.emplace(services_, job_journal_, worker_group_, checkpoint_, recovered_, tiling()); });
@@ -162,7 +163,8 @@ EpochRun::Ending Run::factor_on_team() {
   if (!survives(team, worker_group_.lost()))
     throw Failure(error(Code::unavailable, "a worker was lost with tiles that no other has"));
   team_ = std::move(team);
-  factors_.emplace(worker_group_.peers(), job_journal_.epoch(), *team_, plan(), *carried_.analysis, history_);
+  factors_.emplace(worker_group_.peers(), job_journal_.epoch(), *team_, plan(), *carried_.analysis, history_,
+                   accuracy_of(job_journal_.attempt()));
   update_progress();
   log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
              double(job_journal_.attempt().compressed_bytes()) / 1e6, job_journal_.job().progress().workers(),
@@ -242,7 +244,11 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   const bool for_transpose = job_journal_.attempt().scaled_for_transpose();
   const std::uint64_t scales = job_journal_.attempt().scales();
   const bool cross = job_journal_.attempt().cross();
-  const bool carried = carried_.analysis && carried_.analysis->scaling.estimated == cross &&
+  const bool lifted = scheduler::is_fp64_rung(job_journal_.attempt());
+  // A fresh attempt can lift what an earlier one has left.
+  const bool may_lift = lifted && origin == 0;
+  const bool carried = carried_.analysis && (carried_.analysis_is_lifted == lifted || may_lift) &&
+                       carried_.analysis->scaling.estimated == cross &&
                        carried_.analysis_for_transpose == for_transpose &&
                        carried_.analysis_scales == scales &&
                        (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
@@ -279,12 +285,25 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   carried_.analysis_width = width;
   carried_.analysis_for_transpose = for_transpose;
   carried_.analysis_scales = scales;
+  if (!carried) carried_.analysis_is_lifted = lifted && !may_lift;
+  if (lifted && !carried_.analysis_is_lifted) {
+    job_journal_.begin_activity(kOrdering);
+    Analysis analysis = *carried_.analysis;
+    lift(matrix_, analysis);
+    carried_.analysis = std::move(analysis), carried_.analysis_is_lifted = true;
+  }
   Buffer encoded;
   offload(Lane::compute, [&] { encoded = encode_analysis(*carried_.analysis); });
   encoded_analysis_ = encoded;
   if (first_step() == 0) job_journal_.job().mutable_progress()->set_steps(tiling().blocks());
   log_time("Ordering", !carried && origin == 0);
   return std::nullopt;
+}
+
+// Factors that another job has left are as good as this matrix needs.
+bool Run::may_give_way() const {
+  return services_.directory.may_write(Feature::fp64_low_rank) && !job_journal_.attempt().reused_factors() &&
+         scheduler::has_fp64_rung_left(job_journal_.job());
 }
 
 TeamSize Run::team_size() const {
@@ -381,6 +400,7 @@ EpochRun::Ending Run::refine() {
   const numeric::Findings answer = with_entry(job_journal_.attempt().dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors_->as_remote<E>();
     if (fine) system.fine = fine->as_remote<E>();
+    system.may_give_way = may_give_way();
     return find_answer(system, history_.digests().back(), &helpers);
   });
   log_time(fmt::format("Refining, with {} triangular solves,", factors_->solves()));

@@ -17,7 +17,7 @@ class Run final : public EpochRun {
                                          const std::optional<pb::Attempt>& fresh);
   static bool adopt(JobJournal& job_journal, const wire::FoundFactors& found);
   // After a failure that keeps the tiles: starts the next attempt, if it can use them.
-  static void pass_on_tiles(JobJournal& job_journal);
+  static void pass_on_tiles(JobJournal& job_journal, const std::optional<pb::Attempt>& next);
 
   explicit Run(const EpochContext& context);
   Index first_step() const override { return recovered_.history.steps(); }
@@ -41,6 +41,7 @@ class Run final : public EpochRun {
   void do_without_rounds(std::string_view since_they);
   Ending factor_with_rounds();
   Ending factor_on_team();
+  bool may_give_way() const;  // to the FP64 rung
   TeamSize team_size() const;
   Team plan_team();
   void start_team();

@@ -40,13 +40,14 @@ std::vector<WorkerId> sweepers_of(const Slab& slab) {
 }  // namespace
 
 DistributedFactors::DistributedFactors(Peers& peers, Epoch epoch, const Team& team, const Plan* rounds,
-                                       const Analysis& analysis, const History& history)
+                                       const Analysis& analysis, const History& history, Accuracy accuracy)
     : peers_(peers),
       epoch_(epoch),
       team_(team),
       rounds_(rounds),
       analysis_(analysis),
       history_(history),
+      accuracy_(accuracy),
       patience_(kPatience) {
   if (!rounds) return;
   paces_.resize(team.shelves.size());
@@ -93,25 +94,27 @@ Buffer DistributedFactors::ask(const std::vector<WorkerId>& holders, Index turn,
 template <numeric::Entry E>
 numeric::RemoteSystem<E> DistributedFactors::as_remote() {
   return {.scaling = analysis_.scaling,
-          .factor_roundoff = std::numeric_limits<float>::epsilon() / 2,
+          .factor_roundoff =
+              (accuracy_.is_fp64() ? numeric::kEpsilon : std::numeric_limits<float>::epsilon()) / 2,
           .solve = [this](Op op, View<const E> b) { return solve<E>(op, b); },
           .rough = true,
-          .ties = analysis_.ties<E>()};
+          .ties = analysis_.ties<E>(accuracy_.is_fp64())};
 }
 
 template <numeric::Entry E>
 Matrix<E> DistributedFactors::solve(Op op, View<const E> b) {
-  using T = numeric::LowPrecision<E>;
   ++solves_;
   spare_requests_ = std::min(spare_requests_ + 1, kMostSpareRequests);
-  Matrix<T> y;
-  side_by_side([this] { learn_footprints(); },
-               [&] { offload(Lane::step, [&] { y = analysis_.to_positions<E>(op, b); }); });
-  solve_level<T>(0, op, y);
-  leave_slow_holders();
-  Matrix<E> x;
-  offload(Lane::step, [&] { x = analysis_.from_positions<E>(op, y); });
-  return x;
+  return with_rough_scalar<E>(accuracy_, [&]<class T>(T) {
+    Matrix<T> y;
+    side_by_side([this] { learn_footprints(); },
+                 [&] { offload(Lane::step, [&] { y = analysis_.to_positions<E, T>(op, b); }); });
+    solve_level<T>(0, op, y);
+    leave_slow_holders();
+    Matrix<E> x;
+    offload(Lane::step, [&] { x = analysis_.from_positions<E, T>(op, y); });
+    return x;
+  });
 }
 
 template <numeric::Scalar T>

@@ -12,7 +12,7 @@ class DistributedFactors {
  public:
   // `rounds` is null if there were none. The last four must outlive it.
   DistributedFactors(Peers& peers, Epoch epoch, const Team& team, const Plan* rounds,
-                     const Analysis& analysis, const History& history);
+                     const Analysis& analysis, const History& history, Accuracy accuracy);
 
   // For one of many helpers, whose sweeps queue at the holders. Every other `turn` goes to the twins.
   void share_holders(Index turn);
@@ -53,6 +53,7 @@ class DistributedFactors {
   const Plan* const rounds_;
   const Analysis& analysis_;
   const History& history_;
+  const Accuracy accuracy_;
   std::vector<std::vector<Round>> levels_;
   std::vector<lu::skeleton::Footprint> footprints_;  // by group, from the first solve on
   std::vector<ShelfPace> paces_;

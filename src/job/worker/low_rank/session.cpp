@@ -23,7 +23,9 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
       compressor_(services, peers_, plan.epoch(), input().rows(), *factors_),
       patches_(services, peers_, *factors_) {
   validate(is_below(plan.self(), plan.worker_group_size()), "a worker is in its own worker group");
-  validate(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
+  validate(are_packed_in(plan.attempt().bits()) &&
+               accuracy_of(plan.attempt()).is_fp64() == (plan.attempt().precision() == pb::FP64),
+           "numbers are packed in 16 or 32 bits, and in 64 if they are FP64");
   validate(is_sketch_width(plan.attempt().samples()), "a sketch has few samples");
   const Index n = plan.attempt().has_borrowed() ? plan.attempt().borrowed().n() : plan.n();
   validate(is_below(n - 1, plan.n()) && (!factors_->analysis || factors_->tiling().n() == n),
@@ -170,8 +172,13 @@ wire::Convened Session::convene(const wire::Convene& request, const Buffer& part
 }
 
 DistributedFactors Session::finished_factors(const History& history) {
-  return {peers_, epoch(), member().team(), shelves_ ? &host_->plan() : nullptr, *factors_->analysis,
-          history};
+  return {peers_,
+          epoch(),
+          member().team(),
+          shelves_ ? &host_->plan() : nullptr,
+          *factors_->analysis,
+          history,
+          accuracy_of(factors_->attempt)};
 }
 
 With<wire::Numbers> Session::solve(const wire::SolveColumns& request, const Buffer& loads) {

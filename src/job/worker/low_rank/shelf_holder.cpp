@@ -81,8 +81,7 @@ Buffer ShelfHolder::footprints(const wire::SweepGroups& request) {
 Buffer ShelfHolder::sweep(const wire::SweepGroups& request, const Buffer& rows) {
   const std::vector<const Group*> groups = await_groups(request);
   validate(request.rhs_count() > 0 && !groups.empty(), "a sweep has groups and right-hand sides");
-  return with_entry(factors_.attempt.dtype(),
-                    [&]<class E>(E) { return sweep<numeric::LowPrecision<E>>(groups, request, rows); });
+  return with_scalar(factors_.attempt, [&]<class T>(T) { return sweep<T>(groups, request, rows); });
 }
 
 template <numeric::Scalar T>

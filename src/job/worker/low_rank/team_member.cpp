@@ -76,7 +76,7 @@ void TeamMember::await_room(Bytes more) {
 void TeamMember::fetch_tiles(const std::vector<Index>& columns) {
   // They stay as they came until the last is unpacked.
   const double packed = double(plan_.matrix_bytes()) * double(columns.size()) / double(tiling_.blocks());
-  await_room(Bytes(std::clamp(packed * (1 + 32.0 / factors_.attempt.bits()), 0.0, 0x1p60)));
+  await_room(Bytes(std::clamp(packed * (1 + std::max(32.0 / factors_.attempt.bits(), 1.0)), 0.0, 0x1p60)));
   std::vector<std::vector<Buffer>> tiles(tiling_.blocks());  // by strip
   for_each_index(tiling_.blocks(), tiling_.blocks(), [&](Index strip) {
     tiles[strip] = fetch_strip_(strip, columns);
@@ -245,8 +245,7 @@ bool TeamMember::is_negative(const wire::GetSign& request) {
 Buffer TeamMember::sweep(const wire::SweepSlab& request, const Buffer& payload) {
   validate(request.rhs_count() > 0, "a sweep has right-hand sides");
   const Slab& slab = await_slab(request.slab(), request.digest());
-  return with_entry(factors_.attempt.dtype(),
-                    [&]<class E>(E) { return sweep<numeric::LowPrecision<E>>(slab, request, payload); });
+  return with_scalar(factors_.attempt, [&]<class T>(T) { return sweep<T>(slab, request, payload); });
 }
 
 template <numeric::Scalar T>

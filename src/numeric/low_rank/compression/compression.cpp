@@ -80,6 +80,7 @@ std::optional<Range<T>> find_range(const Tile<T>& a, Accuracy accuracy, Index mo
     if (used == 0)
       range.allowed = std::norm(accuracy.allowed_error(std::sqrt(gram.residual() / double(samples))));
     used += samples;
+    gram.template resolve<T>(exact, range.allowed);
 
     bool enough = false;
     for (Index unused = samples; unused > 0; --unused) {
@@ -89,7 +90,7 @@ std::optional<Range<T>> find_range(const Tile<T>& a, Accuracy accuracy, Index mo
       if (negligible) break;
       gram.step();
     }
-    const Matrix<T> more = converted<T>(product<E>(exact, gram.orthonormalising()));
+    const Matrix<T> more = converted<T>(gram.basis_of(exact));
     range.basis.project_out(more);  // again, since normalising magnifies what rounding left
     range.basis.append(more);
     if (enough) return range;
@@ -106,7 +107,7 @@ double size_of_inverse(View<const T> a) {
   for (int step = 0; step < 3; ++step) {
     lu.solve_from_right(x);
     before = std::exchange(after, 0);
-    for (const double number : x.buffer().template as<float>()) after += number * number;
+    for (const double number : x.buffer().template as<RealOf<T>>()) after += number * number;
   }
   return std::sqrt(after / before);
 }
@@ -144,8 +145,9 @@ Tile<T> compress(const Tile<T>& a, Accuracy accuracy) {
   const Basis<T>& basis = range->basis;
   const Matrix<T> b =
       product<T>(a.is_dense() ? basis.q_adjoint : product<T>(basis.q_adjoint, *a.left), a.right);
-  const Matrix<E> exact = converted<E>(b);
-  PivotedCholesky<E> gram(product<E>(exact, adjoint<E>(exact)));
+  const Matrix<E> exact = converted<E>(b), columns = adjoint<E>(exact);
+  PivotedCholesky<E> gram(product<E>(exact, columns));
+  gram.template resolve<T>(columns, range->allowed);
   while (gram.residual() > range->allowed) gram.step();
   if (gram.rank() > most) return {{}, expand(a)};
   return {product<T>(basis.q, converted<T>(gram.interpolation())), gather_rows<T>(b, gram.pivots())};
@@ -154,6 +156,6 @@ Tile<T> compress(const Tile<T>& a, Accuracy accuracy) {
 #define INSTANTIATE(T)                                                  \
   template Accuracy accuracy_beside<T>(View<const T>, Index, Accuracy); \
   template Tile<T> compress<T>(const Tile<T>&, Accuracy);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

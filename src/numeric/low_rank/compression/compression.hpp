@@ -7,10 +7,14 @@ namespace farsolve::numeric::low_rank {
 // The widest tile that can be compressed.
 inline constexpr Index kWidestTile = 1280;
 
+// Those that keep a number of T as it is.
+template <Scalar T>
+inline constexpr Index kAllBits = 8 * sizeof(RealOf<T>);
+
 // How rough the factors may be.
 struct Accuracy {
   double tolerance = 3e-4;  // of each tile, relative, in the Frobenius norm
-  Index bits = 16;          // of each number that is sent or kept: 16 or 32
+  Index bits = 16;  // of each number that is sent or kept: 16 or 32, and 64 if the factors are in FP64
   // A fainter tile is treated as if it had this norm. The matrix's largest entries are about 1, and the
   // digits of a faint tile matter less than those of a heavy one.
   double least_norm = 1;
@@ -19,8 +23,21 @@ struct Accuracy {
   // Unless zero, A is also kept with this tolerance, as the *fine copy* that refinement iterates on.
   double fine_tolerance = 0;
 
-  double allowed_error(double norm) const { return tolerance * std::max(norm, least_norm); }
+  bool is_fp64() const { return bits == 64; }
+  // In FP64 a heavier tile counts as no heavier than the matrix's ordinary entries make one: it has
+  // penalties, and the small entries beside them matter as much as any.
+  double allowed_error(double norm) const {
+    constexpr double kHeaviest = 1, kRounding = 0x1p-50;
+    if (!is_fp64()) return tolerance * std::max(norm, least_norm);
+    return std::max(tolerance * std::max(std::min(norm, kHeaviest), least_norm), kRounding * norm);
+  }
 };
+
+// Calls `body` with a value of the type that the rough tiles and the factors have.
+template <Entry E>
+auto with_rough_scalar(const Accuracy& accuracy, const auto& body) {
+  return accuracy.is_fp64() ? body(E{}) : body(LowPrecision<E>{});
+}
 
 // Faint tiles matter more if there are many `blocks`, since their errors add up.
 Accuracy accuracy_among(Index blocks, Accuracy accuracy);

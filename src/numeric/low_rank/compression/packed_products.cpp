@@ -35,6 +35,6 @@ Matrix<T> product(Op op, const PackedTiles& tiles, Index i, View<const T> b) {
 #define INSTANTIATE(T)                                                              \
   template void subtract_product<T>(View<T>, Op, const PackedTiles&, Index, In<T>); \
   template Matrix<T> product<T>(Op, const PackedTiles&, Index, View<const T>);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

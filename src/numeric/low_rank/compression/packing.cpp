@@ -46,7 +46,7 @@ void pack_integers(std::span<const float> numbers, float* to) {
 }
 
 template <Scalar T>
-std::span<float> run_of(const Matrix<T>& a, Index first_col, Index cols) {
+std::span<RealOf<T>> run_of(const Matrix<T>& a, Index first_col, Index cols) {
   return as_reals(std::span(a.column(first_col), a.rows * cols));
 }
 
@@ -81,7 +81,12 @@ FARSOLVE_VECTORIZED Sizes sizes_of(std::span<const float> numbers) {
 template <Scalar T>
 struct Balanced {
   Balanced(const Tile<T>& original, Accuracy accuracy) : tile(original) {
-    if (tile.is_dense() || accuracy.bits == 32) return;
+    if constexpr (kAllBits<T> == 32) {
+      if (!tile.is_dense() && accuracy.bits < 32) balance(accuracy);
+    }
+  }
+
+  void balance(Accuracy accuracy) {
     const Matrix<T> left = Matrix<T>::copy_of(*tile.left), right = transpose_of<T>(tile.right);
     std::vector<double> errors;  // squared, of each term x·yᵀ in 8 bits
     double heaviest = 0;
@@ -137,8 +142,7 @@ const std::byte* unpack_terms(const std::byte* from, Index bits, const Tile<T>& 
 }  // namespace
 
 Bytes packed_size(Index numbers, Index bits) {
-  return bits == 32 ? numbers * Bytes(sizeof(float))
-                    : sizeof(float) + round_up(numbers * (bits / 8), kAlignment);
+  return bits >= 32 ? numbers * (bits / 8) : sizeof(float) + round_up(numbers * (bits / 8), kAlignment);
 }
 
 std::byte* pack_run(std::span<const float> numbers, Index bits, std::byte* to) {
@@ -162,6 +166,17 @@ const std::byte* unpack_run(const std::byte* from, Index bits, std::span<float> 
   return from + packed_size(std::ssize(numbers), bits);
 }
 
+std::byte* pack_run(std::span<const double> numbers, Index bits, std::byte* to) {
+  require(bits == 64, "doubles keep all their bits");
+  return std::ranges::copy(std::as_bytes(numbers), to).out;
+}
+
+const std::byte* unpack_run(const std::byte* from, Index bits, std::span<double> numbers) {
+  require(bits == 64, "doubles keep all their bits");
+  std::copy_n(from, numbers.size_bytes(), std::as_writable_bytes(numbers).data());
+  return from + numbers.size_bytes();
+}
+
 // The bytes are the size of a header, the header, padding, and the runs.
 PackedTiles::PackedTiles(Buffer bytes) : bytes_(std::move(bytes)) {
   if (reinterpret_cast<std::uintptr_t>(bytes_.data()) % kAlignment != 0)
@@ -171,7 +186,7 @@ PackedTiles::PackedTiles(Buffer bytes) : bytes_(std::move(bytes)) {
   pb::PackedTiles header;
   validate(header_size <= bytes_.size() - kAlignment &&
                header.ParseFromArray(bytes_.data() + kAlignment, int(header_size)) &&
-               (header.bits() == 16 || header.bits() == 32),
+               are_packed_in(header.bits()),
            "packed tiles have a header");
   note_ = header.note();
   bits_ = header.bits();
@@ -179,7 +194,8 @@ PackedTiles::PackedTiles(Buffer bytes) : bytes_(std::move(bytes)) {
   Bytes offset = kAlignment + round_up(header_size, kAlignment);
   for (const auto& tile : header.tiles()) {
     validate(is_below(tile.rows(), kMaxOrder) && is_below(tile.cols(), kWidestTile + 1) &&
-                 is_below(tile.rank(), kWidestTile + 1) && is_below(tile.faint(), tile.rank() + 1),
+                 is_below(tile.rank(), kWidestTile + 1) &&
+                 is_below(tile.faint(), is_fp64() ? 1 : tile.rank() + 1),
              "a packed tile has a tile's shape");
     shapes_.push_back({tile.rows(), tile.cols(), tile.has_rank() ? tile.rank() : tile.rows(),
                        !tile.has_rank(), tile.faint()});
@@ -190,6 +206,7 @@ PackedTiles::PackedTiles(Buffer bytes) : bytes_(std::move(bytes)) {
 
 template <Scalar T>
 PackedTiles PackedTiles::pack(std::span<const Tile<T>> tiles, Accuracy accuracy, const std::string& note) {
+  require(accuracy.is_fp64() == (kAllBits<T> == 64), "tiles are packed in their own precision");
   pb::PackedTiles header;
   header.set_note(note);
   header.set_bits(int(accuracy.bits));
@@ -225,7 +242,8 @@ Index PackedTiles::entries() const {
 
 template <Scalar T>
 Tile<T> PackedTiles::unpack(Index i) const {
-  validate(reals_per_entry_ == kRealsIn<T>, "packed tiles have the matrix's type");
+  validate(reals_per_entry_ == kRealsIn<T> && is_fp64() == (kAllBits<T> == 64),
+           "packed tiles have the matrix's type");
   const TileShape& shape = shapes_[i];
   Tile<T> tile{{}, Matrix<T>(shape.rank, shape.cols)};
   const std::byte* from = bytes_.data() + offsets_[i];
@@ -242,6 +260,6 @@ Tile<T> PackedTiles::unpack(Index i) const {
 #define INSTANTIATE(T)                                                                               \
   template PackedTiles PackedTiles::pack<T>(std::span<const Tile<T>>, Accuracy, const std::string&); \
   template Tile<T> PackedTiles::unpack<T>(Index) const;
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

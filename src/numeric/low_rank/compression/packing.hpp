@@ -10,10 +10,15 @@
 // make do with 8 bits.
 namespace farsolve::numeric::low_rank {
 
+constexpr bool are_packed_in(Index bits) { return bits == 16 || bits == 32 || bits == 64; }
+
 Bytes packed_size(Index numbers, Index bits);
 // Both return the end of the packed run. A run that is not finite comes back as NaNs.
 std::byte* pack_run(std::span<const float> numbers, Index bits, std::byte* to);
 const std::byte* unpack_run(const std::byte* from, Index bits, std::span<float> numbers);
+// Doubles keep all their bits.
+std::byte* pack_run(std::span<const double> numbers, Index bits, std::byte* to);
+const std::byte* unpack_run(const std::byte* from, Index bits, std::span<double> numbers);
 
 struct TileShape {
   Index rows = 0;
@@ -41,6 +46,7 @@ class PackedTiles {
   Index size() const { return std::ssize(shapes_); }
   const TileShape& shape(Index i) const { return shapes_[i]; }
   Index entries() const;
+  bool is_fp64() const { return bits_ == 64; }
   // Throws Failure if the tiles are not of T's.
   template <Scalar T>
   Tile<T> unpack(Index i) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <numeric>
+#include <optional>
 
 #include "core/vectorize.hpp"
 #include "numeric/kernels/complex_kernels.hpp"
@@ -26,6 +27,16 @@ class PivotedCholesky {
     for (Index i = 0; i < gram_.rows; ++i) squares_.push_back(std::real(gram_(i, i)));
   }
 
+  // Before the first step, given the vectors as columns. If the Gram matrix cannot show squared distances as
+  // small as `least`, the steps are Gram and Schmidt's on a copy of them, which is several times slower.
+  // Vectors that come from single precision have no such digits.
+  template <Scalar Source>
+  void resolve(const Matrix<E>& vectors, double least) {
+    constexpr double kWidestRange = 1e10;
+    if (!std::same_as<Source, E> || !(residual() > kWidestRange * least)) return;
+    rest_ = Matrix<E>::copy_of(vectors), basis_ = Matrix<E>(vectors.rows, vectors.cols);
+  }
+
   const std::vector<Index>& pivots() const { return pivots_; }
   Index rank() const { return std::ssize(pivots_); }
   // The sum of the squared distances of the vectors from the span of the pivots.
@@ -37,6 +48,7 @@ class PivotedCholesky {
   // Takes one more pivot. The residual must be positive.
   void step() {
     const Index pivot = std::ranges::max_element(squares_) - squares_.begin(), size = gram_.rows;
+    if (rest_) return step_on_vectors(pivot);
     E* const column = factor_.column(rank());
     std::copy_n(gram_.column(pivot), size, column);
     for (Index k = 0; k < rank(); ++k) weights_(k, 0) = conjugate(factor_(pivot, k));
@@ -65,16 +77,38 @@ class PivotedCholesky {
   // Row i holds the weights with which the pivots come nearest to vector i.
   Matrix<E> interpolation() const { return divided(Matrix<E>::copy_of(factor_.col_range(0, rank()))); }
 
-  // W, such that the columns of Y·W are orthonormal if the Gram matrix was YᴴY.
-  Matrix<E> orthonormalising() const {
+  // Orthonormal columns that span the pivots, if the Gram matrix was YᴴY.
+  Matrix<E> basis_of(const Matrix<E>& y) const {
+    if (rest_) return Matrix<E>::copy_of(basis_.col_range(0, rank()));
     const auto identity = Matrix<E>::zeros(rank(), rank());
     for (Index k = 0; k < rank(); ++k) identity(k, k) = 1;
     const auto weights = Matrix<E>::zeros(gram_.rows, rank());
     add_to_rows<E>(weights, pivots_, adjoint<E>(divided(identity)));
-    return weights;
+    return product<E>(y, weights);
   }
 
  private:
+  static double square_of(const E* column, Index rows) {
+    return std::accumulate(column, column + rows, 0.0, [](double sum, E x) { return sum + std::norm(x); });
+  }
+
+  // q = the pivot's remainder, made orthogonal once more; and Y −= q·qᴴY
+  void step_on_vectors(Index pivot) {
+    const View<E> q = basis_.col_range(rank(), rank() + 1), earlier = basis_.col_range(0, rank());
+    std::copy_n(rest_->column(pivot), q.rows, q.data);
+    if (rank() > 0)
+      multiply<E>(q, Accumulation::subtract, earlier, adjoint<E>(product<E>(adjoint<E>(q), earlier)));
+    const double inverse = 1 / std::sqrt(square_of(q.data, q.rows));
+    for (Index i = 0; i < q.rows; ++i) q.data[i] *= inverse;
+    const Matrix<E> shares = product<E>(adjoint<E>(q), *rest_);
+    multiply<E>(*rest_, Accumulation::subtract, q, shares);
+    for (Index i = 0; i < shares.cols; ++i) {
+      factor_(i, rank()) = squares_[i] > 0 ? conjugate(shares(0, i)) : E{};
+      squares_[i] = squares_[i] > 0 && i != pivot ? square_of(rest_->column(i), q.rows) : 0;
+    }
+    pivots_.push_back(pivot);
+  }
+
   void subtract_weighted(View<E> column, In<E> others) const {
     const View<const E> weights = weights_.row_range(0, others.cols);
     if constexpr (std::floating_point<E>) {
@@ -85,6 +119,8 @@ class PivotedCholesky {
   }
 
   const Matrix<E> gram_, factor_, weights_;
+  std::optional<Matrix<E>> rest_;  // of the vectors, if the steps are on those
+  Matrix<E> basis_;
   std::vector<double> squares_;
   std::vector<Index> pivots_;
 };

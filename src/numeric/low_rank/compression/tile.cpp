@@ -121,6 +121,6 @@ Tile<T> replace_rows(const Tile<T>& tile, std::span<const Index> rows, View<cons
   template void zero_rows<T>(const Tile<T>&, std::span<const Index>);      \
   template Tile<T> updated<T>(const Tile<T>&, std::span<const Update<T>>); \
   template Tile<T> replace_rows<T>(const Tile<T>&, std::span<const Index>, View<const T>);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

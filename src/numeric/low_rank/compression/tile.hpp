@@ -10,8 +10,6 @@
 // through plain loops, so the same input gives the same bits on every machine.
 namespace farsolve::numeric::low_rank {
 
-#define FARSOLVE_FOR_EACH_SINGLE(F) F(float) F(std::complex<float>)
-
 // The matrix left·right. A dense tile has no left factor.
 template <Scalar T>
 struct Tile {

@@ -17,6 +17,13 @@ constexpr Index kWidthPerSample = 3, kAddedSamples = 16;
 // The tolerance 0 leaves tiles as exact as FP32 can have them.
 constexpr double kSinglePrecision = 1e-8;
 
+// A row's rounding is relative to its norm, unless that is under the least. In FP64 a penalty must not count.
+Order order_for(Index samples, const Accuracy& finest) {
+  constexpr double kDoublePrecision = 0x1p-53;
+  if (finest.is_fp64()) return {samples, {}, kDoublePrecision, finest.allowed_error(0) / kDoublePrecision};
+  return {samples, {}, finest.tolerance > 0 ? finest.tolerance : kSinglePrecision, finest.least_norm};
+}
+
 template <class E>
 auto numbers_of(View<E> a, Index j) {
   return as_reals(std::span(a.column(j), a.rows));
@@ -38,8 +45,7 @@ StripCompressor<E>::StripCompressor(const Analysis& analysis, Index strip, Accur
   // How faint a tile may matter depends on the diagonal tile, which has not come yet.
   const Accuracy finest =
       keeper_.fine().tolerance > 0 ? keeper_.fine() : accuracy_beside_any(tiling_.blocks(), accuracy);
-  order_ = {
-      accuracy.samples, {}, finest.tolerance > 0 ? finest.tolerance : kSinglePrecision, finest.least_norm};
+  order_ = order_for(accuracy.samples, finest);
   for (Index column = 0; round_ == Round::rows && column < tiling_.blocks(); ++column)
     order_.whole.push_back(column);
 }
@@ -51,7 +57,11 @@ Bytes StripCompressor<E>::fetched_bytes() const {
   for (const Index column : order_.whole) entries += height_ * tiling_.width(column);
   for (Index column = 0; order_.samples == 0 && column < tiling_.blocks(); ++column)
     entries += tiles_[column].interpolation.rank() * tiling_.width(column);
-  return entries * kRealsIn<E> * (order_.tolerance < 1e-6 ? 4 : order_.tolerance < 1e-4 ? 3 : 2);
+  return entries * kRealsIn<E> *
+         (keeper_.rough().is_fp64() ? 6
+          : order_.tolerance < 1e-6 ? 4
+          : order_.tolerance < 1e-4 ? 3
+                                    : 2);
 }
 
 // A sketch shows about half as many terms as it has samples.
@@ -191,9 +201,9 @@ bool StripCompressor<E>::want_wider_sketches() {
 template <Entry E>
 void StripCompressor<E>::want_rows() {
   const bool has_seen_wider = !order_.is_first();
-  choose_digits();
+  if (!keeper_.rough().is_fp64()) choose_digits();  // in FP64, the digits are what the attempt is for
   const Accuracy& finest = keeper_.fine().tolerance > 0 ? keeper_.fine() : keeper_.rough();
-  order_ = {0, {}, finest.tolerance, finest.least_norm};
+  order_ = order_for(0, finest);
   Index foreseen = height_ * height_;
   for (Index column = 0; column < tiling_.blocks(); ++column) {
     if (column == strip_) continue;

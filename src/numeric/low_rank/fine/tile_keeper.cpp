@@ -14,12 +14,12 @@ constexpr double kRoundingShare = 0.5;
 constexpr double kMostEntries = 0.8;
 constexpr double kRoughestFineTolerance = 4e-6;
 
-template <Entry E>
-FARSOLVE_VECTORIZED Matrix<LowPrecision<E>> in_single_precision(View<const E> a) {
-  const Matrix<LowPrecision<E>> single(a.rows, a.cols);
+template <Scalar T, Entry E>
+FARSOLVE_VECTORIZED Matrix<T> rounded_to(View<const E> a) {
+  const Matrix<T> rounded(a.rows, a.cols);
   for (Index j = 0; j < a.cols; ++j)
-    std::copy_n(as_reals(a).column(j), a.rows * kRealsIn<E>, as_reals<LowPrecision<E>>(single).column(j));
-  return single;
+    std::copy_n(as_reals(a).column(j), a.rows * kRealsIn<E>, as_reals<T>(rounded).column(j));
+  return rounded;
 }
 
 }  // namespace
@@ -27,7 +27,7 @@ FARSOLVE_VECTORIZED Matrix<LowPrecision<E>> in_single_precision(View<const E> a)
 template <Entry E>
 TileKeeper<E>::TileKeeper(Index blocks, Accuracy accuracy)
     : rough_(accuracy),
-      fine_(accuracy_among(blocks, {accuracy.fine_tolerance, 32, accuracy.least_norm})),
+      fine_(accuracy_among(blocks, {accuracy.fine_tolerance, accuracy.bits, accuracy.least_norm})),
       tiles_(blocks) {}
 
 template <Entry E>
@@ -58,10 +58,12 @@ bool TileKeeper<E>::has_digits_to_spare() const {
 
 template <Entry E>
 void TileKeeper<E>::keep_diagonal(Index column, View<const E> rows) {
-  const Matrix<T> single = in_single_precision<E>(rows);
-  rough_ = accuracy_beside<T>(single, std::ssize(tiles_), rough_);
-  const Tile<T> tile{{}, transpose_of<T>(single)};
-  tiles_[column].rough = PackedTiles::pack<T>({&tile, 1}, 32);
+  with_rough_scalar<E>(rough_, [&]<class T>(T) {
+    const Matrix<T> rounded = rounded_to<T, E>(rows);
+    rough_ = accuracy_beside<T>(rounded, std::ssize(tiles_), rough_);
+    const Tile<T> tile{{}, transpose_of<T>(rounded)};
+    tiles_[column].rough = PackedTiles::pack<T>({&tile, 1}, kAllBits<T>);
+  });
   if (fine_.tolerance > 0)
     tiles_[column].fine = FineTile::of_rows<E>(rows, kRoundingShare * fine_.allowed_error(1));
 }
@@ -82,7 +84,9 @@ void TileKeeper<E>::keep_whole(Index column, View<const E> rows, bool may_have_l
     tiles_[column].fine =
         FineTile::of_rows<E>(rows, kRoundingShare * fine_.allowed_error(std::sqrt(squares)));
   }
-  keep_rough(column, transposed(compress<T>({{}, in_single_precision<E>(rows)}, rough_)));
+  with_rough_scalar<E>(rough_, [&]<class T>(T) {
+    keep_rough(column, transposed(compress<T>({{}, rounded_to<T, E>(rows)}, rough_)));
+  });
 }
 
 template <Entry E>
@@ -90,12 +94,15 @@ void TileKeeper<E>::keep_terms(Index column, View<const E> x, View<const E> y, d
                                Index rough_terms) {
   if (fine_.tolerance > 0)
     tiles_[column].fine = FineTile::of_terms<E>(x, y, kRoundingShare * fine_.allowed_error(norm));
-  const Tile<T> first{in_single_precision<E>(x.col_range(0, rough_terms)),
-                      transpose_of<T>(in_single_precision<E>(y.col_range(0, rough_terms)))};
-  keep_rough(column, compress<T>(first, rough_));
+  with_rough_scalar<E>(rough_, [&]<class T>(T) {
+    const Tile<T> first{rounded_to<T, E>(x.col_range(0, rough_terms)),
+                        transpose_of<T>(rounded_to<T, E>(y.col_range(0, rough_terms)))};
+    keep_rough(column, compress<T>(first, rough_));
+  });
 }
 
 template <Entry E>
+template <Scalar T>
 void TileKeeper<E>::keep_rough(Index column, const Tile<T>& tile) {
   tiles_[column].rough = PackedTiles::pack<T>({&tile, 1}, rough_);
 }

@@ -41,12 +41,12 @@ class TileKeeper {
   Strip result() &&;
 
  private:
-  using T = LowPrecision<E>;
   struct Forms {
     std::optional<PackedTiles> rough;
     std::optional<FineTile> fine;
   };
 
+  template <Scalar T>
   void keep_rough(Index column, const Tile<T>& tile);
 
   Accuracy rough_, fine_;

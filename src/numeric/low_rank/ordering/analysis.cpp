@@ -18,6 +18,18 @@ struct Side {
   std::vector<double> factors;
 };
 
+using Lifts = std::vector<std::pair<Index, double>>;
+
+// Those that are larger in the tiled matrix than in S, and by how much. Sums alone leave none so.
+Lifts lifted_rows(const Analysis& analysis) {
+  Lifts lifts;
+  for (Index row = 0; row < analysis.tiling.n(); ++row) {
+    const int by = analysis.balancing.row_exponents[row] - analysis.scaling.row_exponents[row];
+    if (by > 0) lifts.emplace_back(row, std::ldexp(1.0, by));
+  }
+  return lifts;
+}
+
 template <class To, class From>
 Matrix<To> converted(View<const From> from) {
   const Matrix<To> to(from.rows, from.cols);
@@ -44,8 +56,9 @@ void Analysis::decode_order(Index n, const Buffer& bytes) {
 }
 
 template <Entry E>
-std::optional<Ties<E>> Analysis::ties() const {
-  if (!has_ties()) return std::nullopt;
+std::optional<Ties<E>> Analysis::ties(bool lifted) const {
+  const auto lifts = std::make_shared<const Lifts>(lifted ? lifted_rows(*this) : Lifts());
+  if (!has_ties() && lifts->empty()) return std::nullopt;
   struct Mixer {
     Side side;
     Untying forth, back = forth.inverse();
@@ -53,14 +66,18 @@ std::optional<Ties<E>> Analysis::ties() const {
   const std::shared_ptr<const Mixer[]> mixers(
       new Mixer[2]{{Side(*this, true), untying}, {Side(*this, false), column_untying}});
   double magnification = 1;
+  for (const auto& [row, factor] : *lifts) magnification = std::max(magnification, factor);
   for (const Untying* each : {&untying, &column_untying}) {
     for (const Tie& tie : each->ties) {
       for (const Complex weight : tie.weights) magnification = std::max(magnification, modulus(weight));
     }
   }
-  const auto mix = [mixers](Op op, bool undo, View<E> residuals) {
+  const auto mix = [mixers, lifts](Op op, bool undo, View<E> residuals) {
     const auto& [side, forth, back] = mixers[op != Op::plain];
     (undo ? back : forth).template apply_scattered<E>(side.order, side.factors, residuals);
+    for (Index j = 0; op == Op::plain && j < residuals.cols; ++j) {
+      for (const auto& [row, factor] : *lifts) residuals(row, j) *= undo ? 1 / factor : factor;
+    }
   };
   return Ties<E>{mix, magnification};
 }
@@ -87,22 +104,24 @@ Matrix<E> Analysis::out_of_tiled(Op op, Matrix<E> y) const {
   return x;
 }
 
-template <Entry E>
-Matrix<LowPrecision<E>> Analysis::to_positions(Op op, View<const E> b) const {
-  return converted<LowPrecision<E>, E>(into_tiled<E>(op, b));
+template <Entry E, Scalar T>
+Matrix<T> Analysis::to_positions(Op op, View<const E> b) const {
+  return converted<T, E>(into_tiled<E>(op, b));
 }
 
-template <Entry E>
-Matrix<E> Analysis::from_positions(Op op, View<const LowPrecision<E>> y) const {
-  return out_of_tiled<E>(op, converted<E, LowPrecision<E>>(y));
+template <Entry E, Scalar T>
+Matrix<E> Analysis::from_positions(Op op, In<T> y) const {
+  return out_of_tiled<E>(op, converted<E, T>(y));
 }
 
 #define INSTANTIATE(E)                                                                 \
-  template std::optional<Ties<E>> Analysis::ties<E>() const;                           \
+  template std::optional<Ties<E>> Analysis::ties<E>(bool) const;                       \
   template Matrix<E> Analysis::into_tiled<E>(Op, View<const E>) const;                 \
   template Matrix<E> Analysis::out_of_tiled<E>(Op, Matrix<E>) const;                   \
   template Matrix<LowPrecision<E>> Analysis::to_positions<E>(Op, View<const E>) const; \
-  template Matrix<E> Analysis::from_positions<E>(Op, View<const LowPrecision<E>>) const;
+  template Matrix<E> Analysis::to_positions<E, E>(Op, View<const E>) const;            \
+  template Matrix<E> Analysis::from_positions<E, E>(Op, In<E>) const;                  \
+  template Matrix<E> Analysis::from_positions<E>(Op, In<LowPrecision<E>>) const;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

@@ -5,6 +5,7 @@
 #include "core/probe.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/low_rank/ordering/clusters.hpp"
+#include "numeric/low_rank/ordering/lifting.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
@@ -240,6 +241,7 @@ Analysis analysis_of(const Surveyor& surveyor, Scaling scaling, Survey survey, I
   surveyor.compute([&] {
     analysis = order(survey.neighbours, survey.matching, width, surveyor.strips);
     analysis.has_strays = has_strays(analysis.tiling, survey.neighbours);
+    analysis.has_chains = has_chains(analysis, survey.neighbours);
   });
   analysis.scaling = std::move(scaling), analysis.balancing = std::move(survey.balancing);
   return analysis;

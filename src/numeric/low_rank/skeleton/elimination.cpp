@@ -67,7 +67,7 @@ template <Scalar T>
 std::vector<Index> losers(const Matrix<T>& own, const std::vector<Tile<T>>& near) {
   const Index r = own.rows, outsider = r;
   const Matrix<T> rivals = stacked_rights(near);
-  for (float& number : rivals.buffer().template as<float>()) number /= kThreshold;
+  for (auto& number : rivals.buffer().template as<RealOf<T>>()) number /= kThreshold;
   const std::array<Proposal<T>, 3> proposals{
       {{complement_of({}, r), own},
        {std::vector(rivals.rows, outsider), rivals},
@@ -80,9 +80,10 @@ std::vector<Index> losers(const Matrix<T>& own, const std::vector<Tile<T>>& near
 // The rows of a small matrix that span the others.
 template <Scalar T, Entry E = EntryOf<T>>
 Tile<T> truncated(const Matrix<T>& a, Accuracy accuracy) {
-  const Matrix<E> exact = converted<E>(a);
-  PivotedCholesky<E> gram(product<E>(exact, adjoint<E>(exact)));
+  const Matrix<E> exact = converted<E>(a), columns = adjoint<E>(exact);
+  PivotedCholesky<E> gram(product<E>(exact, columns));
   const double allowed = std::norm(accuracy.allowed_error(std::sqrt(gram.residual())));
+  gram.template resolve<T>(columns, allowed);
   while (gram.residual() > allowed) gram.step();
   return {converted<T>(gram.interpolation()), gather_rows<T>(a, gram.pivots())};
 }
@@ -149,6 +150,6 @@ std::vector<std::vector<Tile<T>>> schur_update(const Elimination<T>& elimination
   template std::optional<Elimination<T>> eliminate_soundly<T>(Interpolation<T>&, const LiveMatrix<T>&, \
                                                               std::span<const Part>, Accuracy);        \
   template std::vector<std::vector<Tile<T>>> schur_update<T>(const Elimination<T>&, Accuracy);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

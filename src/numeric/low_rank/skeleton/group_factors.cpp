@@ -42,7 +42,7 @@ void scatter_rows(In<T> from, std::span<const Index> rows, View<T> to) {
 template <Scalar T>
 Index bits_for(View<const T> inverse, const Options& options) {
   const double error = max_abs<T>(inverse) * 0x1p-15 * std::sqrt(double(inverse.rows) / 12);
-  return error <= options.tolerance ? options.tiles.bits : 32;
+  return error <= options.tolerance ? options.tiles.bits : kAllBits<T>;
 }
 
 }  // namespace
@@ -129,6 +129,6 @@ void GroupFactors::backward(Op op, View<T> y, std::span<const Matrix<T>> of_halo
                                               const Blocks<T>&);                                     \
   template std::vector<Matrix<T>> GroupFactors::forward<T>(Op, View<T>) const;                       \
   template void GroupFactors::backward<T>(Op, View<T>, std::span<const Matrix<T>>) const;
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

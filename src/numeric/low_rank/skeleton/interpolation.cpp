@@ -43,7 +43,7 @@ Batch<T> play(View<const T> residual, const std::vector<Index>& nominees, double
   do {
     gram.step();
   } while (gram.largest() > least_square);
-  Batch<T> batch{{}, converted<T>(product<E>(columns, gram.orthonormalising()))};
+  Batch<T> batch{{}, converted<T>(gram.basis_of(columns))};
   for (const Index pivot : gram.pivots()) batch.winners.push_back(nominees[pivot]);
   return batch;
 }
@@ -118,6 +118,6 @@ Interpolation<T> interpolate(Matrix<T> f, double tolerance, Index most, Random& 
 #define INSTANTIATE(T)              \
   template struct Interpolation<T>; \
   template Interpolation<T> interpolate<T>(Matrix<T>, double, Index, Random&);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

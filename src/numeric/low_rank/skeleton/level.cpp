@@ -5,6 +5,7 @@
 
 #include "core/median.hpp"
 #include "farsolve/skeleton.pb.h"
+#include "numeric/low_rank/compression/packing.hpp"
 
 namespace farsolve::numeric::low_rank::skeleton {
 namespace {
@@ -109,8 +110,8 @@ void write(const Options& options, pb::SkeletonLevel::Options& message) {
 bool is_sound(const Options& o) {
   const auto is_size = [](double x) { return 0 <= x && x <= 1e6; };
   return is_size(o.tolerance) && is_size(o.tiles.tolerance) && is_size(o.tiles.least_norm) &&
-         is_size(o.halo) && (o.tiles.bits == 16 || o.tiles.bits == 32) && 0 < o.colours &&
-         o.colours <= kMostColours && o.most_halo >= 0 && 0 < o.width && o.width <= kWidestTile;
+         is_size(o.halo) && are_packed_in(o.tiles.bits) && 0 < o.colours && o.colours <= kMostColours &&
+         o.most_halo >= 0 && 0 < o.width && o.width <= kWidestTile;
 }
 
 Options read(const pb::SkeletonLevel::Options& m) {

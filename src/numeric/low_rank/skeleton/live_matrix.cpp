@@ -12,8 +12,9 @@ template <Scalar T, Entry E = EntryOf<T>>
 Matrix<T> probes_beside(const Matrix<T>& sketch, double tolerance, Random& random) {
   const Matrix<E> y = converted<E>(sampled<T>(sketch, std::min(kSmoothFields, sketch.rows / 4 + 1), random));
   PivotedCholesky<E> gram(product<E>(adjoint<E>(y), y));
+  gram.template resolve<T>(y, tolerance * tolerance);
   while (gram.largest() > tolerance * tolerance) gram.step();
-  const Matrix<T> q = converted<T>(product<E>(y, gram.orthonormalising())), probes(kProbes, sketch.rows);
+  const Matrix<T> q = converted<T>(gram.basis_of(y)), probes(kProbes, sketch.rows);
   for (T& entry : probes.buffer().template as<T>()) entry = random() & 1024 ? 1.f : -1.f;
   multiply<T>(probes, Accumulation::subtract, product<T>(probes, q), adjoint<T>(q));
   return probes;
@@ -129,6 +130,6 @@ Matrix<T> LiveMatrix<T>::far_field(std::span<const Part> halo, Random& random) c
 #define INSTANTIATE(T)          \
   template class LiveMatrix<T>; \
   template Surroundings<T> survey<T>(const Level&, Index, std::span<const Tile<T>>, std::span<const Tile<T>>);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

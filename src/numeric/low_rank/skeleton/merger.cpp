@@ -110,7 +110,7 @@ Matrix<T> Merger::ascend(const Level& level, View<const T> y) const {
   const Matrix<T> next(rows, y.cols);
   for (Index j = 0; j < y.cols; ++j)
     for_each_survivor(level, *this,
-                      [&](Index from, Index to, float weight) { next(to, j) = y(from, j) * weight; });
+                      [&](Index from, Index to, RealOf<T> weight) { next(to, j) = y(from, j) * weight; });
   return next;
 }
 
@@ -119,7 +119,7 @@ void Merger::descend(const Level& level, In<T> solved, View<T> y) const {
   require(y.rows == level.starts.back() && y.cols == solved.cols, "a sweep has the level's rows");
   for (Index j = 0; j < y.cols; ++j)
     for_each_survivor(level, *this,
-                      [&](Index to, Index from, float weight) { y(to, j) = solved(from, j) * weight; });
+                      [&](Index to, Index from, RealOf<T> weight) { y(to, j) = solved(from, j) * weight; });
 }
 
 Buffer Merger::encode() const {
@@ -174,6 +174,6 @@ std::optional<Level> next_level(const Level& level, const Merger& merger, const 
 #define INSTANTIATE(T)                                                     \
   template Matrix<T> Merger::ascend<T>(const Level&, View<const T>) const; \
   template void Merger::descend<T>(const Level&, In<T>, View<T>) const;
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

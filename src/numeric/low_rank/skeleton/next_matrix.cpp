@@ -19,14 +19,14 @@ Index width_of(const Merger& merger, Index block) {
 template <Scalar T>
 PackedTiles packed(const Tile<T>& tile, bool is_diagonal, Accuracy accuracy) {
   const Tile<T> kept = is_diagonal ? Tile<T>{{}, expand(tile)} : compress(tile, accuracy);
-  if (is_diagonal) accuracy.bits = 32;
+  if (is_diagonal) accuracy.bits = kAllBits<T>;
   return PackedTiles::pack<T>({&kept, 1}, accuracy);
 }
 
 template <Scalar T>
 void weigh(View<T> block, std::span<const float> of_rows, std::span<const float> of_columns) {
   for (Index j = 0; j < block.cols; ++j) {
-    for (Index i = 0; i < block.rows; ++i) block(i, j) *= of_rows[i] * of_columns[j];
+    for (Index i = 0; i < block.rows; ++i) block(i, j) *= RealOf<T>(of_rows[i] * of_columns[j]);
   }
 }
 
@@ -106,6 +106,6 @@ PackedTiles merged_tile(const Level& level, const Merger& merger, Index i, Index
                                                       std::span<const Tile<T>>, std::span<const Piece>); \
   template PackedTiles merged_tile<T>(const Level&, const Merger&, Index, Index,                         \
                                       std::span<const PackedTiles>);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

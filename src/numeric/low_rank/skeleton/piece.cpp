@@ -23,7 +23,7 @@ Piece Piece::pack(const Level& level, const Survivors& sender, Index to, std::sp
   const Note note{sender, {parts.begin(), parts.end()}, to};
   // The weights magnify the rounding of a skeleton's rows, and those are few.
   Accuracy accuracy = level.options.tiles;
-  if (!level.precedes(sender.group, to)) accuracy.bits = 32;
+  if (!level.precedes(sender.group, to)) accuracy.bits = kAllBits<T>;
   return {level, PackedTiles::pack<T>(tiles, accuracy, note.encode()).bytes()};
 }
 
@@ -41,6 +41,6 @@ void check_senders(std::span<const Piece> pieces, std::span<const Index> senders
 #define INSTANTIATE(T)                                                                        \
   template Piece Piece::pack<T>(const Level&, const Survivors&, Index, std::span<const Part>, \
                                 std::span<const Tile<T>>);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

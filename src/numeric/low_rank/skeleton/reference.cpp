@@ -168,6 +168,6 @@ std::vector<FinishedLevel> run_rounds(const Options& options, const Tiling& tili
   template void FinishedLevel::backward<T>(Op, In<T>, View<T>, const ForEach&) const;            \
   template std::vector<FinishedLevel> run_rounds<T>(const Options&, const Tiling&, TiledMatrix&, \
                                                     const ForEach&);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

@@ -11,24 +11,27 @@ constexpr Index kOversampling = 16;
 constexpr Index kLargestOmega = 2 * kWidestTile, kShift = 48, kOffsets = 8192;
 
 // Entries of variance 1. The columns are shifts of one sequence, so that all of Ω stays in the cache.
-View<const float> omega(Index rows, Index cols, Random& random) {
-  static const std::vector<float> sequence = [] {
+template <class Real>
+View<const Real> omega(Index rows, Index cols, Random& random) {
+  static const std::vector<Real> sequence = [] {
     std::mt19937_64 source(4);
-    std::vector<float> entries(kOffsets + kLargestOmega * (kShift + 1));
-    for (float& entry : entries) entry = float(std::sqrt(3.0) * 0x1p-63 * double(std::int64_t(source())));
+    std::vector<Real> entries(kOffsets + kLargestOmega * (kShift + 1));
+    for (Real& entry : entries) entry = float(std::sqrt(3.0) * 0x1p-63 * double(std::int64_t(source())));
     return entries;
   }();
   require(rows <= kLargestOmega && cols <= kLargestOmega, "a sample is no larger than Ω");
   return {sequence.data() + random() % kOffsets, rows, cols, kShift};
 }
 
-FARSOLVE_VECTORIZED void scale(float* numbers, Index count, float factor) {
+template <class Real>
+FARSOLVE_VECTORIZED void scale(Real* numbers, Index count, float factor) {
   for (Index i = 0; i < count; ++i) numbers[i] *= factor;
 }
 
-FARSOLVE_VECTORIZED void add_squares(View<const float> a, float* __restrict sums) {
+template <class Real>
+FARSOLVE_VECTORIZED void add_squares(View<const Real> a, float* __restrict sums) {
   for (Index j = 0; j < a.cols; ++j) {
-    for (Index i = 0; i < a.rows; ++i) sums[i] += a(i, j) * a(i, j);
+    for (Index i = 0; i < a.rows; ++i) sums[i] += float(a(i, j) * a(i, j));
   }
 }
 
@@ -53,7 +56,8 @@ Matrix<T> weighted_right(const Term<T>& term, std::span<const float> weights) {
 template <Scalar T>
 Matrix<T> sampled(View<const T> a, Index samples, Random& random) {
   const Matrix<T> result(a.rows, samples);
-  multiply<float>(as_reals<T>(result), Accumulation::set, as_reals(a), omega(a.cols, samples, random));
+  multiply<RealOf<T>>(as_reals<T>(result), Accumulation::set, as_reals(a),
+                      omega<RealOf<T>>(a.cols, samples, random));
   scale(as_reals<T>(result).data, a.rows * samples * kRealsIn<T>, 1 / std::sqrt(float(samples)));
   return result;
 }
@@ -61,7 +65,7 @@ Matrix<T> sampled(View<const T> a, Index samples, Random& random) {
 template <Scalar T>
 std::vector<float> squares_of_rows(View<const T> a) {
   std::vector<float> squares(a.rows * kRealsIn<T>);
-  add_squares(as_reals(a), squares.data());
+  add_squares<RealOf<T>>(as_reals(a), squares.data());
   for (Index i = 0; i < a.rows && kRealsIn<T> == 2; ++i) squares[i] = squares[2 * i] + squares[2 * i + 1];
   squares.resize(a.rows);
   return squares;
@@ -92,6 +96,6 @@ void Sketch<T>::add(const Term<T>& term, std::span<const float> weights) {
   template Matrix<T> sampled<T>(View<const T>, Index, Random&);  \
   template std::vector<float> squares_of_rows<T>(View<const T>); \
   template class Sketch<T>;
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

@@ -92,6 +92,6 @@ Outcome eliminate(const Level& level, const Surroundings<T>& surroundings, std::
 
 #define INSTANTIATE(T) \
   template Outcome eliminate<T>(const Level&, const Surroundings<T>&, std::span<const Piece>);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

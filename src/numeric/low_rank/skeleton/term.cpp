@@ -20,7 +20,8 @@ struct Common {
   std::vector<Index> from, to;
 };
 
-FARSOLVE_VECTORIZED void add(const float* __restrict from, float* __restrict to, Index count) {
+template <class Real>
+FARSOLVE_VECTORIZED void add(const Real* __restrict from, Real* __restrict to, Index count) {
   for (Index i = 0; i < count; ++i) to[i] += from[i];
 }
 
@@ -96,6 +97,6 @@ Tile<T> sum_of(std::span<const Term<T>> terms, Index rows, const Part& part) {
   template struct Term<T>;                                                  \
   template Tile<T> sum_of<T>(std::span<const Term<T>>, Index, const Part&); \
   template Matrix<T> gather_columns<T>(View<const T>, std::span<const Index>);
-FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank::skeleton

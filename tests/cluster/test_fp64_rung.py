@@ -1,0 +1,51 @@
+"""Models that single precision cannot serve stay compressed, on factors in FP64."""
+
+from pathlib import Path
+
+import numpy as np
+from common import Example, NewCluster
+
+from farsolve_lab import Json, System, holds, wait_until
+
+N = 4000
+ROUNDS = {"skeleton_from_n": 1, "fine_copy": 3}
+
+
+def rungs(job: Json) -> list[tuple[str, str, str]]:
+    return [(each["method"], each["precision"], each["outcome"]) for each in job["attempts"]]
+
+
+def test_penalties_between_unmatched_meshes_stay_compressed_and_serve_more_loads_after_a_restart(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    cluster, model = new_cluster(workers=8, rtt_ms=2, settings=ROUNDS), example("unmatched-ties", N)
+    with holds.held("first", "refining"):
+        cluster.submit(model, id="first")
+        cluster.watch("first", lambda job: job.get("phase") == "refining"
+                      and job["checkpoint_step"] == job["steps"])
+    job = cluster.finish("first", model)
+    assert rungs(job) == [("low-rank", "fp32", "penalties"), ("low-rank", "fp64", "solved")]
+    assert job["attempts"][1]["passes"] <= 12 and model.errors().componentwise < 1e-14
+
+    a = np.load(model.a)
+    x = np.random.default_rng(1).standard_normal((N, 3)) / np.abs(a).max(axis=0)[:, None]
+    cluster.restart(*cluster.workers())
+    wait_until(lambda: cluster.run("status", "first").code == 0, "the workers to be back")
+    case = System.of(scratch / "case", a, a @ x)
+    job = cluster.ask("solve", case.b, matrix_of="first", output=case.x)
+    assert rungs(job) == [("low-rank", "fp64", "solved")] and job["attempts"][0]["reused_factors"]
+    assert case.check().componentwise < 1e-14
+
+
+def test_a_weakly_held_body_is_judged_on_fp64_factors_though_their_coordinator_crashes(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, model = new_cluster(workers=8, rtt_ms=2, settings=ROUNDS), example("springs-1e-10", N)
+    with holds.held("soft", "refining"):
+        cluster.submit(model, id="soft")
+        holds.await_coordinator("soft")
+        holds.hold("soft", "root")
+        cluster.watch("soft", lambda job: len(job["attempts"]) == 2)
+        cluster.kill(holds.await_coordinator("soft"))
+    job = cluster.finish("soft", model)
+    assert rungs(job) == [("low-rank", "fp32", "too_soft"), ("low-rank", "fp64", "solved")]
+    assert job["recoveries"] and 1e10 < job["condition_estimate"] < 1e13
+    assert "digits" in job["warning"] and "free to move" not in job["warning"]
