@@ -66,7 +66,7 @@ void measure(const Options& options) {
   try {
     maker.run({std::vector<bool>(maker.cut().slabs(), true),
                [&](Index) { return options.polished ? codec::Effort::polished : codec::Effort::plain; },
-               count, upload_memory(a->rows() * a->numbers_per_row() * kNumberBytes)});
+               count, memory_for_coding(upload_memory(a->rows() * a->numbers_per_row() * kNumberBytes))});
   } catch (const Enough&) {
   }
   const Lap lap = Lap::next();

@@ -11,6 +11,9 @@ inline constexpr Bytes kLeastUploadMemory = 256 * kMiB;
 // fill 10 Gbit/s towards workers that each take a tenth of it. A machine with little memory gives less.
 Bytes upload_memory(Bytes size, Bytes least = kLeastUploadMemory);
 
+// What a coded upload may hold of raw rows, beside that memory. Two strips of order 250,000 just fit.
+inline Bytes memory_for_coding(Bytes memory) { return memory + memory / 2; }
+
 // How many requests, each of which has a thread, go with that memory.
 Index requests_within(Bytes memory);
 

@@ -147,7 +147,8 @@ bool CodedUpload::is_worth_trying() const {
   if (submission_.coding == Coding::coded) return true;
   const Bytes size = raw_size_of(lines_), memory = upload_memory(size, submission_.least_memory);
   return size >= kLeastCoded &&
-         memory + SlabMaker::most_memory(lines_, memory) <= std::min(memory_limit(), headroom()) / 2 &&
+         memory + SlabMaker::most_memory(lines_, memory_for_coding(memory)) <=
+             std::min(memory_limit(), headroom()) / 2 &&
          codec::has_like_columns(lines_, on_all_cores);
 }
 
@@ -184,7 +185,7 @@ Json CodedUpload::send(Bytes memory) {
   SlabMaker::Pass pass{{},
                        [&](Index slab) { return outbox.effort_for(slab); },
                        [&](Index slab, Buffer bytes) { outbox.add(slab, std::move(bytes)); },
-                       memory};
+                       memory_for_coding(memory)};
   while (outbox.begin_pass(pass.to_code)) maker_->run(pass), outbox.drain();
   lines_.source().check_unchanged();
   return describe();

@@ -31,7 +31,9 @@ Index largest_cluster(const codec::Order& order) {
 }  // namespace
 
 // One pass, as a list of tasks that start in order: a cluster's lines, its tiles, and then the next
-// cluster's. A task waits only for earlier ones. With room for two clusters it hardly ever has to.
+// cluster's. A task waits only for earlier ones. With room for two clusters, a quarter of the tiles is put
+// off until after the next lines. What a task needs has then ended long before, and one slow core holds up no
+// other.
 class SlabMaker::Pipeline {
  public:
   Pipeline(SlabMaker& maker, const Pass& pass)
@@ -43,18 +45,19 @@ class SlabMaker::Pipeline {
         along_(by_columns_ ? cut_.cols() : cut_.rows()),
         across_(by_columns_ ? cut_.rows() : cut_.cols()),
         line_size_(source_.numbers_per_row() * kNumberBytes),
-        lines_in_task_(std::clamp<Index>(kReadInOneTask / line_size_, 1, 16)) {
+        lines_in_task_(std::clamp<Index>(kReadInOneTask / line_size_, 1, 16)),
+        has_room_for_two_(2 * largest_cluster(along_) * line_size_ <= pass.memory) {
     for (Index band = 0; band < cut_.bands(); ++band) band_of_.resize(cut_.first_cluster(band + 1), band);
     for (Index slab = 0; slab < cut_.slabs(); ++slab)
       is_due_.push_back(pass.to_code[slab] || !maker.sums_[slab]);
     for (Index cluster = 0; cluster < along_.clusters(); ++cluster) plan(cluster);
+    if (!steps_.empty()) steps_.back().end_task += std::exchange(steps_.back().put_off, 0);
   }
 
   void run() {
     if (steps_.empty()) return;
-    const Index most_lines = largest_cluster(along_);
-    const bool has_room_for_two = steps_.size() > 1 && 2 * most_lines * line_size_ <= pass_.memory;
-    for (int k = 0; k <= has_room_for_two; ++k) strips_.emplace_back(most_lines, across_, cut_.dtype());
+    for (int k = 0; k <= (has_room_for_two_ && steps_.size() > 1); ++k)
+      strips_.emplace_back(largest_cluster(along_), across_, cut_.dtype());
     watch_ = source_.watch({0, cut_.n()}, [this](Index line, Index place, const ArrayView& block) {
       refuse_unless_finite(line, place, block);
     });
@@ -73,7 +76,7 @@ class SlabMaker::Pipeline {
   struct Step {
     Index cluster;
     std::vector<Index> tiles;  // the clusters across it whose slabs are due
-    Index reads, end_task;
+    Index reads, put_off, end_task;
     Index reads_left = reads, tiles_left = std::ssize(tiles);
     bool has_room = false, is_read = false;
     Share share = {};
@@ -99,14 +102,20 @@ class SlabMaker::Pipeline {
     }
     if (tiles.empty()) return;
     const Index reads = ceil_div(std::ssize(along_.cluster(cluster)), lines_in_task_);
-    const Index end_task = (steps_.empty() ? 0 : steps_.back().end_task) + reads + std::ssize(tiles);
-    steps_.push_back({cluster, std::move(tiles), reads, end_task});
+    const Index put_off = has_room_for_two_ ? std::ssize(tiles) / 4 : 0;
+    const Index before = steps_.empty() ? 0 : steps_.back().end_task + steps_.back().put_off;
+    const Index end_task = before + reads + std::ssize(tiles) - put_off;
+    steps_.push_back({cluster, std::move(tiles), reads, put_off, end_task});
   }
 
   void do_task(Index task, Bench& bench) {
     const Index number = std::ranges::upper_bound(steps_, task, {}, &Step::end_task) - steps_.begin();
-    const Index within = task - (number > 0 ? steps_[number - 1].end_task : 0), reads = steps_[number].reads;
-    within < reads ? read_lines(number, within, bench) : make_tile(number, within - reads, bench);
+    const Step* const before = number > 0 ? &steps_[number - 1] : nullptr;
+    const Index read = task - (before ? before->end_task : 0);
+    if (read < steps_[number].reads) return read_lines(number, read, bench);
+    const Index tile = read - steps_[number].reads - (before ? before->put_off : 0);
+    tile >= 0 ? make_tile(number, tile, bench)
+              : make_tile(number - 1, std::ssize(before->tiles) + tile, bench);
   }
 
   codec::Strip& strip_of(Index number) { return strips_[number % std::ssize(strips_)]; }
@@ -185,10 +194,10 @@ class SlabMaker::Pipeline {
 
   // So the disk works while the cores code.
   void expect_next_lines(Index number, Index task) const {
-    if (number + 1 == std::ssize(steps_)) return;
+    const Index in_time = std::ssize(steps_[number].tiles) - steps_[number].put_off;
+    if (number + 1 == std::ssize(steps_) || task >= in_time) return;
     const std::span<const Index> lines = along_.cluster(steps_[number + 1].cluster);
-    for (Index i = task; i < std::ssize(lines); i += std::ssize(steps_[number].tiles))
-      source_.expect(lines[i]);
+    for (Index i = task; i < std::ssize(lines); i += in_time) source_.expect(lines[i]);
   }
 
   codec::ConstTile turn(codec::ConstTile tile, Bench& bench) const {
@@ -228,6 +237,7 @@ class SlabMaker::Pipeline {
   const codec::Order &along_, &across_;  // of the lines, and within each
   const Bytes line_size_;
   const Index lines_in_task_;
+  const bool has_room_for_two_;
   std::vector<Index> band_of_;  // each cluster of columns
   std::vector<bool> is_due_;    // each slab
   std::deque<codec::Strip> strips_;
