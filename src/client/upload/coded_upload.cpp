@@ -15,13 +15,9 @@ using codec::Effort;
 
 // A smaller matrix compresses less, costs more to code, and has too few strips to spread (journal/3711).
 constexpr Bytes kLeastCoded = kGiB;
-// Until the line has shown its speed, it is taken to have carried this much.
-constexpr Bytes kCarriedAtFirst = 64 * kMiB;
 constexpr int kMostTriesOfCuts = 4;
 // After so many refusals, no more is coded.
 constexpr Index kMostRefused = 8;
-
-Instant now() { return std::chrono::steady_clock::now(); }
 
 void on_all_cores(Index count, const std::function<void(Index)>& body) {
   in_parallel(count, reader_count(), body);
@@ -56,10 +52,7 @@ class CodedUpload::Outbox {
         upload_.submission_.coding == Coding::raw)
       return Effort::none;
     states_[slab] = State::coded;
-    const double held = double(queue_.held());
-    return codec::effort_for(
-        {held / double(memory_), (now() - began_) * held / double(carried_ + kCarriedAtFirst)},
-        upload_.cheapest_);
+    return codec::effort_for(double(queue_.held()) / double(memory_), upload_.cheapest_);
   }
 
   void add(Index slab, Buffer bytes) {
@@ -90,7 +83,7 @@ class CodedUpload::Outbox {
   }
 
   void note_done(Index slab, Bytes sent) {
-    if (sent > 0) carried_ += upload_.sizes_[slab] = sent;
+    if (sent > 0) upload_.sizes_[slab] = sent;
     const std::lock_guard lock(counting_);
     states_[slab] = State::done;
     upload_.uploader_.note_progress(done_ += cut_.raw_size(slab), raw_size_of(upload_.lines_), --left_);
@@ -99,10 +92,8 @@ class CodedUpload::Outbox {
   CodedUpload& upload_;
   const codec::Cut& cut_;
   const Bytes memory_;
-  const Instant began_ = now();
   std::vector<std::atomic<State>> states_;
   std::atomic<Index> refused_ = 0;
-  std::atomic<Bytes> carried_ = 0;
   std::mutex adding_, counting_;
   Bytes done_ = 0;  // raw
   Index left_ = cut_.slabs();

@@ -21,8 +21,7 @@ constexpr double kWorthCoding = 0.85;
 constexpr double kCpuSecondsOfAByte = 4e-9;
 
 // Less than this is only on its way.
-constexpr double kIdleShare = 1. / 8, kFullShare = 3. / 4;
-constexpr Seconds kIdleTime{1}, kLongTime{4};
+constexpr double kIdleShare = 1. / 8, kFullShare = 15. / 16;
 
 // The real parts of a row about their median, in units of their usual deviation, so that no row outweighs the
 // others.
@@ -117,9 +116,8 @@ Trial try_coding(const Entries& entries, const Order& rows, const Order& cols, c
   return mean;
 }
 
-Effort effort_for(const Backlog& backlog, Effort cheapest) {
-  if (backlog.share > kFullShare || backlog.time > kLongTime) return Effort::polished;
-  return backlog.share > kIdleShare || backlog.time > kIdleTime ? Effort::plain : cheapest;
+Effort effort_for(double backlog, Effort cheapest) {
+  return backlog > kFullShare ? Effort::polished : backlog > kIdleShare ? Effort::plain : cheapest;
 }
 
 }  // namespace farsolve::codec

@@ -24,11 +24,8 @@ struct Trial {
 // It reads and codes up to 12 tiles, of four clusters of rows.
 Trial try_coding(const Entries& entries, const Order& rows, const Order& cols, const Threads& threads);
 
-// What waits for the line is the measure of the line: if that grows, the cores have time to spare.
-struct Backlog {
-  double share;  // of the memory that it may take
-  Seconds time;  // that it will take to send
-};
-Effort effort_for(const Backlog& backlog, Effort cheapest);
+// `backlog` is the share of their memory that the slabs on their way take. Only when that is nearly full
+// would the cores have to wait, and so have time to polish.
+Effort effort_for(double backlog, Effort cheapest);
 
 }  // namespace farsolve::codec

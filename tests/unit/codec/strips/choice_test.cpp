@@ -44,15 +44,15 @@ TEST(Choice, ASmoothMatrixWithNoisyEntriesGainsLittle) {
 }
 
 TEST(Choice, PolishesOnlyWhileTheLineIsTheLimit) {
-  EXPECT_EQ(effort_for({0.05, Seconds(0.2)}, Effort::plain), Effort::plain);
-  EXPECT_EQ(effort_for({0.4, Seconds(2)}, Effort::plain), Effort::plain);
-  EXPECT_EQ(effort_for({0.9, Seconds(2)}, Effort::plain), Effort::polished);
-  EXPECT_EQ(effort_for({0.1, Seconds(10)}, Effort::none), Effort::polished);
+  EXPECT_EQ(effort_for(0.05, Effort::plain), Effort::plain);
+  EXPECT_EQ(effort_for(0.8, Effort::plain), Effort::plain);
+  EXPECT_EQ(effort_for(0.97, Effort::plain), Effort::polished);
+  EXPECT_EQ(effort_for(0.97, Effort::none), Effort::polished);
 }
 
 TEST(Choice, AnIdleLineGetsRawTilesOnlyIfCodingCostsMoreThanItSaves) {
   const Trial clean{0.2, 1, 1.4e-9}, noisy{0.7, 1, 2.5e-9}, without_vectors{0.2, 1, 28e-9};
-  const Backlog idle{0.01, Seconds(0.1)}, busy{0.3, Seconds(0.1)};
+  const double idle = 0.01, busy = 0.3;
   EXPECT_EQ(effort_for(idle, clean.cheapest()), Effort::plain);
   EXPECT_EQ(effort_for(idle, noisy.cheapest()), Effort::none);
   EXPECT_EQ(effort_for(idle, without_vectors.cheapest()), Effort::none);
