@@ -478,9 +478,8 @@ double Uploads::fraction_uploaded(const pb::Job& job) {
     fractions_[job.id()].asked_at = now();
     const Arrivals arrivals =
         ask_arrivals(rpc_, members_, {job.id(), parts_of(upload.value()), upload->number()});
-    const double slabs = double(upload->coding().strips()) * double(upload->coding().bands());
     const double fraction = std::max(
-        arrivals.raw_fraction, slabs > 0 ? std::min(1.0, double(arrivals.slab_sizes.size()) / slabs) : 0);
+        arrivals.raw_fraction, upload->has_coding() ? fraction_of_slabs(job, upload.value(), arrivals) : 0);
     fractions_[job.id()].fraction = fraction;
   }
   return fractions_[job.id()].fraction;

@@ -7,6 +7,7 @@
 #include "core/api/job_id.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
+#include "core/validation.hpp"
 #include "job/protocol/hold_points.hpp"
 #include "matrix/manifest/cuts.hpp"
 #include "matrix/manifest/stored_parts.hpp"
@@ -142,6 +143,22 @@ std::shared_ptr<const codec::Cut> Uploads::cut_in(const Admitted& in) {
   return read ? read.value() : throw Failure(without_cut(in, read.error()));
 }
 
+// By their raw sizes. The workers that have never answered are taken to have as much as the others.
+double Uploads::fraction_of_slabs(const pb::Job& job, const pb::Upload& upload, Arrivals latest) {
+  const std::string bucket = bucket_name("matrix", job.id(), upload.number());
+  const auto cut =
+      capture([&] { return matrix::read_cut(store_, bucket, upload.coding(), upload.n(), upload.dtype()); });
+  Arrived& known = fractions_[job.id()];
+  if (std::exchange(known.upload, upload.number()) != upload.number()) known.heard = {};
+  known.heard.slab_sizes.merge(latest.slab_sizes), known.heard.answered.merge(latest.answered);
+  if (!cut || known.heard.answered.empty()) return 0;
+  double arrived = 0;
+  for (const auto& [slab, size] : known.heard.slab_sizes)
+    arrived += is_below(slab, cut.value()->slabs()) ? double(cut.value()->raw_size(slab)) : 0;
+  const double unheard = std::max(1.0, double(latest.asked) / double(known.heard.answered.size()));
+  return std::min(1.0, unheard * arrived / double(upload.n() * parts_of(upload).row_size()));
+}
+
 // The upload goes on claiming raw room for the slabs that no worker reports.
 void Uploads::give_back_room(const Admitted& to, const codec::Cut& cut) {
   const std::map<Index, Bytes> arrived = ask_arrivals(rpc_, members_, to.upload).slab_sizes;
@@ -184,9 +201,11 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     check_bytes(slab, "A");
 
     const std::vector<Member> workers = takers(members_);
-    const std::vector<Index> homes = homes_of_strips(members_, bucket, *cut, settings_);
     const auto chosen = std::ranges::find(workers, slab.home, &Member::name);
-    const Member& home = chosen != workers.end() ? *chosen : workers[homes[cut->strip_of(slab.index)]];
+    const Member& home =
+        chosen != workers.end()
+            ? *chosen
+            : workers[homes_of_strips(members_, bucket, *cut, settings_)[cut->strip_of(slab.index)]];
     const Bytes matrix_size = upload.n() * to.upload.parts.row_size();
     greeter_.note_part(workers, members_.self().name, matrix_size);
 

@@ -202,6 +202,9 @@ class Uploads {
   struct Arrived {
     double fraction = 0;
     Instant asked_at;
+    // A worker that is busy with slabs often answers late, so all that has been heard of one upload counts.
+    std::uint64_t upload = 0;
+    Arrivals heard = {};
   };
 
   static Error taken(const std::string& id);
@@ -249,6 +252,7 @@ class Uploads {
   Admitted admit_slab(const Part& slab, const Digest& cut);
   void give_back_room(const Admitted& to, const codec::Cut& cut);
   std::shared_ptr<const codec::Cut> cut_in(const Admitted& in);
+  double fraction_of_slabs(const pb::Job& job, const pb::Upload& upload, Arrivals latest);
   Error without_cut(const Admitted& in, const Error& problem);
 
   std::vector<Index> missing_model_parts(const pb::Job& job);

@@ -242,10 +242,11 @@ Arrivals ask_arrivals(Rpc& rpc, const Directory& directory, const UploadKey& upl
   pb::AskArrivals question;
   question.set_upload(upload.name());
   double arrived = 0, due = 0;
-  Arrivals arrivals;
+  Arrivals arrivals{.asked = std::ssize(workers)};
   for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
     const auto reply = rpc.call<pb::Arrivals>(workers[i].address, question, kArrivalsTimeout);
     if (!reply) return;
+    arrivals.answered.insert(workers[i].name);
     const pb::Arrivals& here = reply->message;
     arrived += double(here.arrived()), due += double(here.due());
     for (int k = 0; k < std::min(here.slabs_size(), here.slab_sizes_size()); ++k)

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "node/pieces/assembler.hpp"
 
 // Asking all workers how far the matrix of an upload has got. Calls wait in a fiber, and throw Failure.
@@ -17,8 +20,10 @@ Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& s
                            const UploadKey& upload, Instant deadline = Instant::max());
 
 struct Arrivals {
-  double raw_fraction = 0;            // of the matrix
-  std::map<Index, Bytes> slab_sizes;  // by their numbers
+  double raw_fraction = 0;                 // of the matrix
+  std::map<Index, Bytes> slab_sizes = {};  // by their numbers
+  std::set<std::string> answered = {};
+  Index asked = 0;
 };
 // What has arrived, by the workers that answer at once.
 Arrivals ask_arrivals(Rpc& rpc, const Directory& directory, const UploadKey& upload);

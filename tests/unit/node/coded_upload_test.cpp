@@ -199,6 +199,23 @@ TEST_F(CodedUpload, GivesBackRoomAsItsSlabsArriveAndAsksAgainForRawParts) {
   });
 }
 
+TEST_F(CodedUpload, ShowsTheShareOfItsNumbersThatHasComeAlsoWhileAHomeIsSilent) {
+  cluster.run([&] {
+    open(system);
+    const CutPlan plan = put_cut(system, coded.cut_bytes()).value();
+    const std::string home = plan.endpoints[plan.homes[0]].name, asked = home == "a1" ? "a2" : "a1";
+    put_slab(system, coded.cut_sha256(), 0, coded.slab(0), coded.sum(0)).value();
+    const pb::Job job = cluster.at(asked, [](Worker& w) { return w.table().get("job"); }).value();
+    const auto shown = [&] {
+      return cluster.at(asked, [&](Worker& w) { return Result(w.uploads().fraction_uploaded(job)); }).value();
+    };
+    const double share = double(coded.cut().rows().cluster(0).size()) / kOrder;
+    EXPECT_DOUBLE_EQ(shown(), share);
+    cluster.world.node(home).pause(), sleep_for(Seconds(0.1));
+    EXPECT_DOUBLE_EQ(shown(), share);
+  });
+}
+
 TEST_F(CodedUpload, TakesEitherFormOfASlab) {
   cluster.run([&] {
     send(system, coded, 0), send(system, coded, 1);
