@@ -11,8 +11,8 @@ All times are CPU-seconds for a GB of A, from `sender_bench` and `perf` on four 
 | A by columns | The source offers its transpose, and everything works on *lines*. Each tile is turned in the cache. The guard is the old one, with a checksum for each column | Reading scattered rows out of columns: 768 numbers from each page |
 | threads | One ordered list of tasks: a cluster's lines, its tiles, the next cluster's lines. A task waits only for earlier ones, so it cannot deadlock. A quarter of the tiles comes after the next lines | A barrier after each step. A tile on the diagonal costs several others, and 32 cores have only three tiles each at n = 48,000 |
 | overlap with the disk | Two clusters if they fit one and a half allowances. The tiles' tasks also tell the kernel which rows come next | One cluster, which kept 2.5 of four shared cores busy where two keep 3.1 to 3.7. The hint was not measured on a cold disk |
-| sending | The send queue got lanes: eight requests for each home, and others pass | First in, first out. A strip has about 100 slabs, so 200 threads would all wait for two workers |
-| a slow site | The first slab of a strip may be diverted, and the rest follow it | Diverting each slab, which would split strips whenever a worker paused. For the same reason, eight slabs that are late at one worker count as one |
+| sending | The send queue got lanes: 16 requests for each home, and others pass | First in, first out. A strip has about 100 slabs, so 200 threads would all wait for two workers |
+| a slow site | The first slab of a strip may be diverted, and the rest follow it | Diverting each slab, which would split strips whenever a worker paused. For the same reason, all slabs that are late at one worker count as one |
 | resuming | A stored slab's tiles are summed and not coded. Each slab is compared by itself | Comparing a strip's stored sums with its rows' sum. It saves 0.2, but gives no verdict on a strip that is partly stored, and by columns most are |
 
 The last cluster's tiles wait until the watch has confirmed all rows. So a mixture of two matrices always has a gap, as with raw parts.
@@ -29,6 +29,7 @@ The last cluster's tiles wait until the watch has confirmed all rows. So a mixtu
 | A strip's stores pass the cache by | 8.1% | 6.4% |
 | A line's three sums and its check share one pass, in pieces of 64 kB | 12.8% | 13.2% of a smaller whole: about 0.03 less |
 | all of those together | | **1.84**, of which 0.2 is the first touch of the memory |
+| The example leaves out supports and loads in runs of elements that have none | 2.5 times the prediction's kernel | 2.3 times: it waits mostly for memory |
 | The sums use 52-bit multiply-adds, and fetch ahead. With masked loads this was twice as slow as before | 1.4 times the cross approximation's kernel | 1.2 times |
 
 The floor is the encoder's 0.65 to 0.8, and about 0.15 for reading and dealing. The sums take 0.25: five passes of 64-bit products, two before the reordering, two after it, and the fingerprint. The fingerprint cannot share the identity's work, since earlier jobs have stored it with other weights.

@@ -18,8 +18,10 @@ The limit of 1 GiB is a judgement. At n = 16,000 the elastic models take 29 to 4
 
 | slabs that wait | effort |
 |---|---|
-| over 4 s of them, or three quarters of their memory | polished |
-| over 1 s, or an eighth | plain |
+| over 15/16 of their memory | polished |
+| over an eighth | plain |
 | less | the cheapest: plain if it costs under 4 CPU-s for each GB that it saves, and otherwise none |
+
+**My wrong guess.** At first it also polished whenever over 4 s of slabs were waiting, so as to begin sooner on a slow line. At the full size, on 256 machines, a sender of eight Zen 3 cores was then 97% busy polishing, at 7 CPU-s per GB, and sent 170 MB/s on an idle line. The likely cause is that a strip goes to one worker, and so waits for seconds whatever the line does. Time in the queue is latency, and only a full queue shows that the cores would idle. The price is that the first 2 GiB on a slow line are not polished: about 2% more bytes at n = 48,000, and 0.2% at the full size (calculated). The requests in flight were doubled too, so that this latency does not fill the memory.
 
 Where two efforts straddle the line's speed, the queue settles at a threshold and mixes them, which no single choice could do. The 4 CPU-s are an estimate of what a byte costs the client, a worker, its twin and the parity together. By that rule a large `dam` is always coded, and a noisy kernel or a processor without vectors only while the line is busy.

@@ -13,7 +13,9 @@ namespace farsolve::client {
 namespace {
 
 // A lane is a worker, which has one core. This many keep it busy across a long round trip.
-constexpr Index kMostInLane = 8;
+constexpr Index kMostInLane = 16;
+// What goes in lanes is small, so as much memory is worth this many times the requests.
+constexpr Index kMoreForLanes = 2;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -76,7 +78,8 @@ void SendQueue::enqueue(Send send, bool is_due) {
   const std::lock_guard lock(mutex_);
   const Bytes size = waiting_.emplace_back(std::move(send)).size;
   held_ += size, held_by_all_ += size;
-  if (std::ssize(threads_) < std::min(++unfinished_, requests_within(memory_)))
+  if (std::ssize(threads_) <
+      std::min(++unfinished_, requests_within(running_in_.empty() ? memory_ : kMoreForLanes * memory_)))
     try_to_start(threads_, [this](std::stop_token) { work(); });
   is_due ? make_all_due() : work_came_.notify_one();
 }

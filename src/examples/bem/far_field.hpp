@@ -38,9 +38,13 @@ class FarField {
 
     Numbers x, y, z;
   };
+  // What holds for all elements of a run. The plainer they are, the less there is to compute.
+  enum class Kind : char { unloaded, free, any };
   struct Elements {
-    Vecs centre, normal, given;
-    Numbers area, far_from, supported;
+    Vecs centre, normal;
+    Numbers area, far_from;
+    Vecs given;
+    Numbers supported;
   };
   // On one of the source's three equations.
   struct Row {
@@ -67,6 +71,7 @@ class FarField {
  private:
   Kelvin kelvin_;
   std::vector<Elements> runs_;
+  std::vector<Kind> kinds_;
 };
 
 }  // namespace farsolve::examples::bem
