@@ -15,7 +15,7 @@ bench/machines --folder DIR where ALL_RECORDS status.json trace.json
 ```
 
 The times of a phase come from every worker's timeline, and those of the upload from its disk. The shares are Linux's counters on the machines that took part, from the phase's start until 90% had finished.
-*Computing* is the worker in user mode. *Sending* is the kernel and the network's tunnel, and 9 to 10 points of it are there on a machine with nothing to do. *Stolen* went to the host.
+*Computing* is the worker in user mode. *Sending* is the kernel and the network's tunnel, and takes 9 to 10% even in the quietest phases. *Stolen* went to the host.
 The reason for the last machine is the first that the counters show in the tail: stopped, stolen from, slower on a fixed loop, or busier than the median. "Waited" is none of these.
 
 ## Raw, before this work (be48b26e with the longer timeline)
@@ -48,7 +48,7 @@ The disks ended with two copies, 1,001 GB, and no parity for A: the job had ende
 
 **What it says.**
 
-- The upload is 89%, and has no tail. Its workers idle for 78% of it. The sender moved 607 MB/s with 55% of its cores idle and 14% stolen, so its tunnel is the limit, and only fewer bytes help.
+- The upload is 89%, and has no tail. Its workers idle for 78% of it. The sender moved 607 MB/s with 55% of its cores idle and 14% stolen, so the network is the limit, and only fewer bytes help.
 - In the solve the workers compute for 6% of the time, and idle for 70%. So it is coordination, and not work or disks.
 - Refining is half of the solve: 51.5 s, with 28.3 in 22 triangular solves, 16.6 in 20 products with the fine copy, and 12.2 in three passes, some side by side. A triangular solve takes 1.3 s, of which a worker's typical task is under 0.01: they are chains of round trips.
 - Wherever a phase waits for all, its last machine was stopped, and the tail is 1.2 to 2 s: one pause. Between the commit and the order there are three such waits, and 3.6 s in which only the coordinator works.
