@@ -52,3 +52,7 @@ The disks ended with two copies, 1,001 GB, and no parity for A: the job had ende
 - In the solve the workers compute for 6% of the time, and idle for 70%. So it is coordination, and not work or disks.
 - Refining is half of the solve: 51.5 s, with 28.3 in 22 triangular solves, 16.6 in 20 products with the fine copy, and 12.2 in three passes, some side by side. A triangular solve takes 1.3 s, of which a worker's typical task is under 0.01: they are chains of round trips.
 - Wherever a phase waits for all, its last machine was stopped, and the tail is 1.2 to 2 s: one pause. Between the commit and the order there are three such waits, and 3.6 s in which only the coordinator works.
+
+## Coded
+
+**The next question for separate machines.** Does a coded matrix of this size fit the workers' 4 GiB, and where does its time go once the network is not the limit? It takes the same 256 machines, so that the tables compare.
