@@ -56,3 +56,28 @@ The disks ended with two copies, 1,001 GB, and no parity for A: the job had ende
 ## Coded
 
 **The next question for separate machines.** Does a coded matrix of this size fit the workers' 4 GiB, and where does its time go once the network is not the limit? It takes the same 256 machines, so that the tables compare.
+
+### The first coded run (0ba7e3d2)
+
+These machines were of a slower kind, Zen 3 without AVX-512, so the solve cannot be set against the raw one's second for second.
+**The answer came after 669 s, and the acknowledgement after 748.** A took 85.0 GB, or 10.9 bits an entry, and 364 GB with its copy and parity. No worker held more than 0.97 GB of memory. The residual was 8e-17.
+
+| phase | machines | began | half | 90% | last | computing | sending | on disk | idle | stolen | one task: median; slowest 1% | the last machine |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| upload | 164 | 0 | 435.6 | 498.1 | 505.6 | 3% | 11% | 0% | 84% | 2% | | waited for the sender |
+| scales | 247 | 509.8 | 514.8 | 520.2 | 525.5 | 28% | 16% | 0% | 50% | 6% | 4.93; 13.92 | 2.2 times as busy |
+| largest entries | 163 | 526.2 | 530.6 | 532.6 | 534.3 | 48% | 13% | 0% | 34% | 5% | 4.24; 7.97 | 1.7 times slower |
+| compressing | 213 | 536.9 | 558.0 | 565.4 | 571.3 | 26% | 17% | 0% | 51% | 5% | 20.44; 32.18 | waited for readers |
+| skeleton rounds | 213 | 571.1 | 574.9 | 581.0 | 585.4 | 11% | 19% | 0% | 64% | 5% | 0.26; 2.58 | waited |
+| the root | 22 | 585.2 | 587.2 | 588.3 | 589.1 | 10% | 26% | 0% | 57% | 6% | 0.02; 0.32 | waited for panels |
+| first pass | 163 | 598.2 | 604.2 | 608.5 | 613.1 | 41% | 12% | 0% | 44% | 3% | 5.43; 12.82 | waited |
+| second pass | 163 | 635.0 | 640.1 | 643.6 | 646.4 | 41% | 11% | 0% | 44% | 3% | 4.71; 10.08 | stopped, and 1.7 times slower |
+| the gate's pass | 163 | 653.7 | 659.3 | 661.6 | 665.6 | 44% | 12% | 0% | 40% | 4% | 5.23; 11.52 | 1.7 times slower |
+| parity | 256 | 505.6 | 735.5 | 736.0 | 737.6 | 13% | 16% | 0% | 66% | 5% | | stopped |
+
+It showed four things that one machine had not.
+
+- **The sender polished while its cores were the limit.** They were 91% busy, at 7.4 CPU-s for a GB, of which the generator took about one. A strip needs over 4 s to reach its home even on an idle line, and the rule took that for a slow line ([3711](3711-the-backlog-chooses-the-effort.md)).
+- **The scales that were found on arrival did not serve,** so every strip was decoded for them again: 16 s.
+- **A strip was decoded for nearly every request** of the compressors, and not once a round.
+- **A pass now costs decoding,** 11 to 15 s against 4, and its tail is the slower machines with the most strips. The solve, 162 s, was slower than the raw one.

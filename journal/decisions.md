@@ -353,3 +353,10 @@
 - 3670 [The order for coding comes from 384 rows and 384 columns](3670-an-order-from-sampled-rows-and-columns.md)
 - 3671 [A matrix's identity is a keyed sum of its entries and their places](3671-a-matrix-is-a-keyed-sum.md)
 - 3150 [A block's name says what it holds](3150-a-blocks-name-says-what-it-holds.md)
+- 3700 [Where the time goes at the full size](3700-where-the-time-goes-at-the-full-size.md)
+- 3710 [One reading of each row makes the slabs](3710-one-reading-makes-the-slabs.md)
+- 3711 [The backlog chooses the effort](3711-the-backlog-chooses-the-effort.md)
+- 3730 [The service takes slabs beside raw parts](3730-the-service-takes-slabs.md)
+- 3770 [The sender's strips are not the solver's blocks](3770-the-senders-strips-are-not-the-solvers-blocks.md)
+- 3810 [Classes of traffic](3810-classes-of-traffic.md)
+- 3860 [Repair waits for a planned stop, until any other fault](3860-repair-waits-for-a-planned-stop.md)
