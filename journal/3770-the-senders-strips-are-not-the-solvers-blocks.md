@@ -4,7 +4,7 @@
 We expected them to serve on most families, and planned to judge that from the rows' largest entries.
 
 **Experiment.** The strips of `codec::find_ordering` became the blocks' rows. The columns followed by the matching, and a tie moved to the strip of its first row.
-Each family ran once, at n = 12,000 with one level of skeleton rounds, in `numeric_bench rounds`. The *cut* counts the rows' 20 largest entries that lie outside the diagonal tiles.
+That code is now only used as the end of this entry says. Each family ran once, at n = 12,000 with one level of skeleton rounds, in `numeric_bench rounds`. The *cut* counts the rows' 20 largest entries that lie outside the diagonal tiles.
 
 | family | cut, over ours | rows moved | root: ours; strips; the columns' clusters | its MB: ours; strips | iterations: ours; strips |
 |---|---|---|---|---|---|
@@ -45,10 +45,24 @@ Rows that are misplaced by ties are the smaller trouble, though `penalty-ties` m
 
 | | for | against |
 |---|---|---|
-| the sender keeps points together | no fetching | it would need the unknowns of a point, in any numbering, from samples. A pipe cannot reorder at all. The whole gain is about 5 s (calculated), which is 1% of an upload at 1 Gbit/s, so it is lost if the tiles take 1% more bits |
+| the sender keeps points together | no fetching | it would need the unknowns of a point, in any numbering, from samples. A pipe cannot reorder at all. The whole gain is about 7 s (calculated), which is 1% of an upload at 1 Gbit/s, so it is lost if the tiles take 1% more bits. We did not try it |
 | strips as blocks where the cut allows | no fetching on 3 families | a second path. Large and complex matrices want blocks of 1,024, which no strip has ([1677](1677-wider-groups-for-short-waves.md)) |
-| **our own order, always** | one path, and a coded matrix has the blocks that it has raw, so it cannot go dense for its strips | fetching as before, and two decodings ([3771](3771-one-decoding-a-round.md)) |
+| **our own order** | one path, and a coded matrix has the blocks that it has raw, so it cannot go dense for its strips | fetching as before, and two decodings ([3771](3771-one-decoding-a-round.md)) |
 
-**Decision.** The last. The code of the experiment was not kept.
+**Decision.** The last, with one exception.
 
-**A lead.** On `antennas` the strips beat our order, with a root of 1,132 for 2,569. Each row's largest entries lie on its own wire, so our graph falls apart and says nothing about which wires are near each other.
+**Many small bodies take the strips.** On `antennas` the strips beat our order. Each row's largest entries lie on its own wire, so our graph falls apart, and METIS groups the wires at random. The sender's samples see which wires are near each other.
+So if our blocks cut under one entry for eight rows, and the strips under one for two, the strips are the blocks, joined or divided to the width that was asked for. The connected bodies above have 1.8 or more for each row. Strips that a client made up can only cost it time.
+
+| `antennas`, two levels, one run each | root | its MB | factoring, CPU-s | the root's chain, s | iterations |
+|---|---|---|---|---|---|
+| 24,000: ours | 5,691 | 87 | 13.6 | 1.9 | 6.1 |
+| 24,000: strips | 2,857 | 21 | 4.2 | 0.3 | 5.8 |
+| 60,000: ours | 14,895 | 492 | 123.7 | 15.4 | 5.9 |
+| 60,000: strips | 7,530 | 76 | 14.9 | 1.1 | 8.8 |
+
+```sh needs=time
+build/bin/numeric_bench --family antennas -n 60000 -d 600 --coded rounds --threads 4 levels=2
+```
+
+The machine was overloaded, so the seconds are rough. A raw upload of such a matrix still has the worse order: the solver could sample it as a sender does.
