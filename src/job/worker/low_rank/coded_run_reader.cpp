@@ -8,6 +8,9 @@ namespace {
 
 // Of a worker's memory, for the sketches that are kept, and for the runs that are being made.
 constexpr Bytes kMemoryPerKept = 12, kMemoryPerPacking = 8;
+// For a compressor that is expected. It outlasts a usual pause.
+constexpr Seconds kLongestWait{2.5};
+constexpr double kRoundsOfPatience = 2;
 
 }  // namespace
 
@@ -26,16 +29,10 @@ CodedRunReader::CodedRunReader(const matrix::Rows& rows, const Analysis& analysi
       most_packing_(memory / kMemoryPerPacking / threads),
       decoding_(threads) {}
 
-auto CodedRunReader::queue_of(Index part) -> Queue& {
-  const auto [queue, is_new] = queues_.try_emplace(part);
-  for (const Index row : is_new ? rows_.shape().rows_of(part) : std::vector<Index>())
-    queue->second.unfinished.insert(tiling_.block_of(position_of_[row]));
-  return queue->second;
-}
-
 void CodedRunReader::read(const matrix::Part& part, Order order, std::vector<WantedRow>& rows) {
-  Queue& queue = queue_of(part.index);
+  Queue& queue = queues_[part.index];
   const auto request = std::make_shared<Request>(Request{std::move(order), std::move(rows)});
+  if (request->order.is_first()) queue.expected.insert(strip_of(*request));
   take_kept(*request);
   if (!request->is_done()) {
     queue.waiting.push_back(request), queue.last_asked = now();
@@ -60,22 +57,30 @@ void CodedRunReader::take_kept(Request& request) {
   }
 }
 
+// A worker goes through its strips one after another, so their requests are spread over a whole round. That
+// lasts about as long as decoding all of this worker's parts.
 void CodedRunReader::await_company(Index part) {
-  const Queue& queue = queues_.at(part);
-  const auto has_everybody = [&] {
-    std::set<Index> absent = queue.unfinished;
-    for (const auto& request : queue.waiting) {
-      if (request->order.is_first() && !queue.has_sketched_ahead) return true;
-      absent.erase(tiling_.block_of(request->rows[0].position));
-    }
-    return absent.empty();
+  Queue& queue = queues_.at(part);
+  const Seconds decoding =
+      std::max(last_decoding_, time_to_decode(rows_.shape(), rows_.shape().rows_in(part)));
+  const bool knows_askers = !queue.expected.empty();
+  const Seconds round = std::min(kLongestWait, kRoundsOfPatience * double(rows_.parts().size()) * decoding);
+  const Seconds patience = knows_askers ? std::max(decoding, round) : decoding;
+  const auto absent = [&] {
+    std::set<Index> strips = queue.expected;
+    for (const auto& request : queue.waiting) strips.erase(strip_of(*request));
+    return strips;
   };
-  // Another request is worth as long a wait as a second decoding would take.
-  const Seconds patience = time_to_decode(rows_.shape(), rows_.shape().rows_in(part));
+  const auto may_begin = [&] {
+    return queue.waiting.empty() || (knows_askers && absent().empty()) ||
+           std::ranges::any_of(queue.waiting, [](const auto& request) { return request->order.is_first(); });
+  };
   for (Instant since = queue.last_asked;; since = queue.last_asked) {
-    const Seconds left = std::max(Seconds(0), Seconds(since + patience - now()));
-    if (changed_.wait_for(left, has_everybody) || queue.last_asked == since) return;
+    if (changed_.wait_for(std::max(Seconds(0), Seconds(since + patience - now())), may_begin)) return;
+    if (queue.last_asked == since) break;
   }
+  for (const Index strip : absent())
+    queue.expected.erase(strip), probe("low_rank.decoded_part_without_a_strip");
 }
 
 // Those that nobody is waiting for. Every compressor's first order is the same.
@@ -107,15 +112,17 @@ void CodedRunReader::serve(const matrix::Part& part) {
                                    : "low_rank.decoded_part_for_one_strip");
     Requests requests = queue.waiting;
     const std::shared_ptr<Request> ahead = requests.emplace_back(rows_to_sketch_ahead(part.index));
+    const Instant began = now();
     // It may be waiting for slabs of a worker that is gone, while the other parts wait for their turns.
     const Status status =
         race({[&] { with_entry(rows_.shape().dtype, [&]<class E>(E) { decode<E>(part, requests); }); },
               [&] { changed_.wait([&] { return queue.waiting.empty(); }); }});
+    last_decoding_ = std::min(kLongestWait, Seconds(now() - began));
     if (!ahead->rows.empty() && !ahead->rows[0].runs) queue.has_sketched_ahead = false;
     for (const auto& request : requests) {
       if (!status) request->failure = status.error();
       if (!status || request == ahead || request->order.samples > 0 || !request->is_done()) continue;
-      queue.unfinished.erase(tiling_.block_of(request->rows[0].position));
+      queue.expected.erase(strip_of(*request));
     }
     for (const WantedRow& row : ahead->rows) {
       if (row.runs && kept_.try_emplace(row.position, Kept{ahead->order, *row.runs}).second)

@@ -24,7 +24,7 @@ class CodedRunReader {
   // The rows and the analysis must outlive it. It is made in a fiber.
   CodedRunReader(const matrix::Rows& rows, const Analysis& analysis, Index threads, Bytes memory);
 
-  // Fills in the runs of these rows of the part. Throws Failure.
+  // Fills in the runs of some rows of the part, at least one, which lie in one strip. Throws Failure.
   void read(const matrix::Part& part, Order order, std::vector<WantedRow>& rows);
   void drop_kept() { kept_.clear(), kept_bytes_ = 0; }
 
@@ -39,7 +39,8 @@ class CodedRunReader {
   using Requests = std::list<std::shared_ptr<Request>>;
   struct Queue {
     Requests waiting;
-    std::set<Index> unfinished;  // strips that have rows here, and have not had their last round
+    std::set<Index>
+        expected;  // strips that have asked for their first sketches, and not had their last round
     Instant last_asked;
     bool is_served = false, has_sketched_ahead = false;
   };
@@ -48,7 +49,7 @@ class CodedRunReader {
     Buffer runs;
   };
 
-  Queue& queue_of(Index part);
+  Index strip_of(const Request& request) const { return tiling_.block_of(request.rows[0].position); }
   void take_kept(Request& request);
   void serve(const matrix::Part& part);
   void await_company(Index part);
@@ -64,6 +65,7 @@ class CodedRunReader {
   std::map<Index, Queue> queues_;  // by part
   std::map<Index, Kept> kept_;     // by position
   Bytes kept_bytes_ = 0;
+  Seconds last_decoding_{};
   Semaphore decoding_;
   Signal changed_;
   Scope scope_;

@@ -34,8 +34,7 @@ class Fetching {
         patience_(
             std::clamp(Seconds(double(shape.n * shape.row_size() / peers.size()) / kBytesPerSecondOfPatience),
                        kQuiet, kMostPatience)),
-        slack_(2 *
-               std::max(patience_, time_to_decode(shape, shape.n / peers.size() + shape.rows.largest()))) {}
+        slack_(2 * patience_ + 4 * time_to_decode(shape, shape.n / peers.size() + shape.rows.largest())) {}
 
   struct Part {
     const wire::PlacedParts::Part* placed;
@@ -124,7 +123,8 @@ class Fetching {
   const WantedRuns& wanted_;
   const std::function<void(Index, Buffer)>& take_;
   const Seconds patience_;
-  const Seconds slack_;  // a reader of a coded matrix may have to decode all its other parts first
+  const Seconds
+      slack_;  // a reader of a coded matrix waits for other compressors, and decodes its other parts
   Index answers_ = 0;
   Seconds waited_{};
 };

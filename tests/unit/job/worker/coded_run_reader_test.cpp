@@ -86,7 +86,7 @@ class CodedRunReaderTest : public testing::Test {
   }
 
   const std::shared_ptr<CountedSource> source_ = std::make_shared<CountedSource>();
-  const matrix::Rows rows_{source_, {}, 1};
+  const matrix::Rows rows_{source_, {matrix::Part()}, 1};
   const Seconds patience_ = time_to_decode(source_->stored, kPartRows);
   Analysis analysis_;
   CodedRunReader* reader_ = nullptr;
@@ -99,16 +99,31 @@ TEST_F(CodedRunReaderTest, DecodesOnceForAllFirstSketchesWheneverTheyAreAskedFor
   }
 }
 
-TEST_F(CodedRunReaderTest, DecodesOnceForALaterRoundWhoseRequestsKeepComing) {
+TEST_F(CodedRunReaderTest, DecodesOnceMoreForAllThatHaveHadTheirSketchesAndWaitsForNoOthers) {
+  with_reader(kGiB, [&] {
+    for (const Index block : {0, 1, 2}) ask(block, kFirst);
+    const Instant began = now();
+    for_each_index(3, 3, [&](Index block) {
+      sleep_for(1.5 * double(block) * kDecoding), ask(block, kLast);
+    }).value();
+    EXPECT_LT(now() - began, 4.1 * kDecoding);
+  });
+  EXPECT_EQ(source_->decodings, 2);
+}
+
+TEST_F(CodedRunReaderTest, DecodesOnceForWholeRowsWhoseRequestsKeepComing) {
   with_reader(kGiB, [&] { ask_all(kLast, patience_ / 2); });
   EXPECT_EQ(source_->decodings, 1);
 }
 
 TEST_F(CodedRunReaderTest, DoesNotWaitLongForACompressorThatNeverAsks) {
   with_reader(kGiB, [&] {
+    ask_all(kFirst, {});
     const Instant began = now();
     ask(2, kLast);
-    EXPECT_LT(now() - began, 1.5 * kDecoding);
+    EXPECT_LT(now() - began, 3.5 * kDecoding);
+    ask(3, kLast);
+    EXPECT_LT(now() - began, 5.5 * kDecoding);  // it has given up the others
   });
 }
 
