@@ -181,6 +181,12 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal(
   std::vector<wire::StoredBlock> by_size = parts_;
   std::ranges::stable_sort(by_size, std::greater{}, size_of);
   std::vector<double> dealt(members.size());
+  if (shape_.is_coded()) {  // only its team can read it
+    std::set<WorkerId> team;
+    for (const wire::StoredBlock& part : parts_)
+      std::ranges::copy(holders_of(part), std::inserter(team, team.end()));
+    workers = std::clamp<Index>(std::ssize(team), 1, workers);
+  }
   for (const wire::StoredBlock& part : by_size) {
     std::vector<WorkerId> candidates = holders_of(part);
     const bool only_parity = candidates.empty();

@@ -233,7 +233,9 @@ InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows, cons
                     entries_of<E>(tile), records);
     });
     pace.note(rows.shape().rows_in(part.index) * rows.shape().row_size());
-    if (rows.parts().size() >= rows_.parts().size()) reading_bytes_per_s_ = pace.bytes_per_s();
+    // A worker has few strips, and they end together.
+    if (rows.parts().size() >= rows_.parts().size() && !rows.shape().is_coded())
+      reading_bytes_per_s_ = pace.bytes_per_s();
   });
   return results;
 }
