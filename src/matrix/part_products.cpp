@@ -8,6 +8,9 @@ namespace {
 using numeric::ProductViews;
 using numeric::View;
 
+// Each sum of a tile's product costs as much as some 500 of its terms, on top of those.
+constexpr Bytes kWideTileBytes = 12 * kMiB;
+
 // A part's product, to which each tile adds its own in extra precision.
 template <numeric::Entry E>
 class Sums {
@@ -43,6 +46,25 @@ class Sums {
   Buffer bytes_;
   std::vector<numeric::RowSums<E>> totals_;
 };
+
+// Shows a strip in tiles of about kWideTileBytes, which only its shape decides.
+void scan_wide_tiles(const Rows& rows, const Part& part, const TileVisitor& visit) {
+  const Shape& shape = rows.shape();
+  const Index height = shape.rows_in(part.index), numbers = numbers_per_entry(shape.dtype);
+  const Index width = ceil_div(shape.n, ceil_div(height * shape.row_size(), kWideTileBytes));
+  const Buffer bytes = Buffer::allocate(height * width * entry_bytes(shape.dtype));
+  rows.scan_tiles(part, [&](const Tile& tile) {
+    for (Index first = tile.first_col, end; first < tile.first_col + tile.cols; first = end) {
+      const Index left = first / width * width, cols = std::min(width, shape.n - left);
+      const std::span<double> wide = bytes.as<double>().first(height * cols * numbers);
+      end = std::min(left + cols, tile.first_col + tile.cols);
+      for (Index i = 0; i < height; ++i)
+        std::copy_n(&tile.numbers[(i * tile.cols + first - tile.first_col) * numbers],
+                    (end - first) * numbers, &wide[(i * cols + first - left) * numbers]);
+      if (end == left + cols) visit({tile.first_row, height, left, cols, wide});
+    }
+  });
+}
 
 template <numeric::Entry E>
 void multiply_tile(const Tile& tile, const numeric::Scaling& scaling, std::span<const View<const E>> xs,
@@ -90,7 +112,7 @@ std::vector<Buffer> multiply_together(const Rows& rows, std::span<const Part> pa
   if (shape.is_coded()) {
     for (std::size_t i = 0; i < parts.size(); ++i) {
       const auto of_part = std::span(sums).subspan(i * xs.size(), xs.size());
-      rows.scan_tiles(parts[i],
+      scan_wide_tiles(rows, parts[i],
                       [&](const Tile& tile) { multiply_tile<E>(tile, scaling, xs, of_part, only_signed); });
     }
   } else {

@@ -1,28 +1,88 @@
 #include "numeric/transposed_scaling.hpp"
 
+#include <numeric>
+
 #include "core/validation.hpp"
+#include "core/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {
 
-double larger_part(double x) { return std::abs(x); }
-double larger_part(Complex z) { return std::max(std::abs(z.real()), std::abs(z.imag())); }
+[[gnu::always_inline]] inline double larger_part(double x) { return std::abs(x); }
+[[gnu::always_inline]] inline double larger_part(const Complex& z) {
+  const double a = std::abs(z.real()), b = std::abs(z.imag());
+  return a > b ? a : b;
+}
 
 // Beyond that of any product of two quotients of doubles.
 constexpr Index kExponentLimit = 4400;
 
 int exponent_of(Wide magnitude) { return std::isnormal(magnitude) ? std::ilogb(magnitude) : 0; }
 
+// Sizes are taken in FP64 first, which is ten times as quick. They stand unless something that counts may
+// have left its range.
+bool stands(double largest, double sum) { return largest >= 0x1p-900 && sum < kInfinity; }
+
+// Or else NaN, so that nothing stands.
+double scale_for(int exponent) { return is_ordinary(exponent) ? power_of_two(exponent) : std::nan(""); }
+
+constexpr Index kLanes = 32, kColumnsAtOnce = 1024;
+
+template <Entry E>
+FARSOLVE_VECTORIZED void add_to_columns(const E* entries, Index count, double scale,
+                                        double* __restrict largest, double* __restrict sums) {
+  for (Index j = 0; j < count; ++j) {
+    const E scaled = entries[j] * scale;
+    const double part = larger_part(scaled), so_far = largest[j];
+    largest[j] = so_far > part ? so_far : part;
+    sums[j] += modulus(scaled);
+  }
+}
+
+// Its largest entry, and its sum.
+template <Entry E>
+FARSOLVE_VECTORIZED std::pair<double, double> size_of_row(std::span<const E> row, const double* scales) {
+  double largest[kLanes] = {}, sums[kLanes] = {};
+  const auto add = [&](Index lane, Index j) __attribute__((always_inline)) {
+    const E scaled = row[j] * scales[j];
+    const double part = larger_part(scaled), so_far = largest[lane];
+    largest[lane] = so_far > part ? so_far : part;
+    sums[lane] += modulus(scaled);
+  };
+  const Index whole = std::ssize(row) / kLanes * kLanes;
+  for (Index first = 0; first < whole; first += kLanes) {
+    for (Index k = 0; k < kLanes; ++k) add(k, first + k);
+  }
+  for (Index j = whole; j < std::ssize(row); ++j) add(j - whole, j);
+  return {std::ranges::max(largest), std::accumulate(sums, sums + kLanes, 0.0)};
+}
+
 }  // namespace
 
 template <Entry E>
 void ColumnSizes::add(RowBlock<E> block, std::span<const int> exponents, Index first_col) {
   require(first_col + block.n <= std::ssize(sums_), "the rows are in the matrix");
-  for (Index i = 0; i < block.rows; ++i) {
-    const Wide scale = wide_power_of_two(exponents.empty() ? 0 : exponents[i]);
-    for (Index j = first_col; const E entry : block.row(i)) {
-      largest_[j] = std::max(largest_[j], larger_part(entry) * scale);
-      sums_[j++] += modulus(widened(entry)) * scale;
+  const auto exponent = [&](Index i) { return exponents.empty() ? 0 : exponents[i]; };
+  for (Index first = 0; first < block.n; first += kColumnsAtOnce) {
+    const Index count = std::min(kColumnsAtOnce, block.n - first);
+    double largest[kColumnsAtOnce] = {}, sums[kColumnsAtOnce] = {};
+    for (Index i = 0; i < block.rows; ++i)
+      add_to_columns(&block.row(i)[first], count, scale_for(exponent(i)), largest, sums);
+    std::vector<Index> again;
+    for (Index k = 0, j = first_col + first; k < count; ++k, ++j) {
+      if (!stands(largest[k], sums[k]))
+        again.push_back(first + k);
+      else
+        largest_[j] = std::max<Wide>(largest_[j], largest[k]), sums_[j] += sums[k];
+    }
+    for (Index i = 0; i < block.rows && !again.empty(); ++i) {
+      const Wide scale = wide_power_of_two(exponent(i));
+      for (const Index j : again) {
+        const E entry = block.row(i)[j];
+        if (entry == E{}) continue;
+        largest_[first_col + j] = std::max(largest_[first_col + j], larger_part(entry) * scale);
+        sums_[first_col + j] += modulus(widened(entry)) * scale;
+      }
     }
   }
 }
@@ -87,13 +147,18 @@ template <Entry E>
 void measure_rows(const Scaling& of_columns, RowBlock<E> block, std::span<RowSize> sizes) {
   require(std::ssize(of_columns.col_exponents) == block.n && std::ssize(sizes) == block.rows,
           "the rows are in the matrix, and each has a size");
-  std::vector<Wide> scales;
-  for (const int exponent : of_columns.col_exponents) scales.push_back(wide_power_of_two(exponent));
+  std::vector<double> scales;
+  std::ranges::transform(of_columns.col_exponents, std::back_inserter(scales), scale_for);
   for (Index i = 0; i < block.rows; ++i) {
-    Wide largest = 0, sum = 0;
-    for (Index j = 0; const E entry : block.row(i)) {
-      largest = std::max(largest, larger_part(entry) * scales[j]);
-      sum += modulus(widened(entry)) * scales[j++];
+    const auto quick = size_of_row(block.row(i), scales.data());
+    const bool is_known = stands(quick.first, quick.second);
+    Wide largest = is_known ? quick.first : 0, sum = is_known ? quick.second : 0;
+    for (Index j = 0; !is_known && j < block.n; ++j) {
+      const E entry = block.row(i)[j];
+      if (entry == E{}) continue;
+      const Wide scale = wide_power_of_two(of_columns.col_exponents[j]);
+      largest = std::max(largest, larger_part(entry) * scale);
+      sum += modulus(widened(entry)) * scale;
     }
     const int exponent = std::isnormal(largest) ? -std::ilogb(largest) : 0;
     sizes[i] = {exponent, double(sum * wide_power_of_two(exponent))};

@@ -149,7 +149,11 @@ TEST_F(CodedSource, ReadsASlabThatHasComeBackInAnotherCoding) {
 }
 
 TEST_F(CodedSource, MultipliesAsAccuratelyAsWholeRowsDo) {
-  run([&](store::Store&, const Rows& rows) {
+  constexpr Index kTallest = 0;  // which is too large for one wide tile
+  run([&](store::Store& store, const Rows& of_others) {
+    for (const Index index : {0, 1}) store.put(slab(index).id, slab(index).bytes).value();
+    const Rows rows = of_others.others({strip(kTallest)});
+    const std::vector<Index> members = shape.rows_of(kTallest);
     const numeric::Scaling scaling = numeric::scaling_of<double>({a.data, kOrder, kOrder});
     const numeric::Scaling stored = in_stored_order(shape, scaling);
     for (const Index count : {1, 7}) {
@@ -161,12 +165,13 @@ TEST_F(CodedSource, MultipliesAsAccuratelyAsWholeRowsDo) {
           count == 1 ? multiply<double>(rows, rows.parts()[0], stored, gathered)
                      : multiply_together<double>(rows, rows.parts(), stored,
                                                  std::array{numeric::View<const double>(gathered)}, false)[0];
-      const Matrix<double> sums(product, shape.rows_in(kStrip), 2 * count);
+      const Matrix<double> sums(product, shape.rows_in(kTallest), 2 * count);
       for (Index place = 0; place < sums.rows * count; ++place) {
-        const Index i = shape.rows_of(kStrip)[place % sums.rows], k = place / sums.rows;
+        const Index i = members[place % sums.rows], k = place / sums.rows;
+        const numeric::Wide scale = std::ldexp(1.0, scaling.row_exponents[i]);
         numeric::Wide sum = 0, size = 0;
         for (Index j = 0; j < kOrder; ++j) {
-          const numeric::Wide term = std::ldexp(numeric::Wide(a(j, i)) * x(j, k), scaling.row_exponents[i]);
+          const numeric::Wide term = numeric::Wide(a(j, i)) * x(j, k) * scale;
           sum += term, size += std::abs(term);
         }
         ASSERT_NEAR(sums(place % sums.rows, k), double(sum), 0x1p-52 * double(size));
