@@ -15,8 +15,8 @@ namespace {
 
 // The coordinator may be paused. If it is gone, the epoch ends, and the call with it.
 constexpr Seconds kTimeToReport{120};
-// See coded_source(). Of 4 GiB, that holds a strip's slabs at the full size.
-constexpr Index kMemoryPerRoom = 20;
+// See coded_source(). With the dense loader's buffers, that fits the fixed working memory of 4 GiB workers.
+constexpr Index kMemoryPerRoom = 32;
 
 matrix::Models::Referee referee_of(const Services& services, const wire::MatrixPlan& plan) {
   return [services, coordinator = plan.coordinator(), epoch = plan.epoch()](pb::ModelReport report) {

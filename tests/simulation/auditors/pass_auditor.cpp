@@ -8,6 +8,7 @@
 #include "job/protocol/packed_products.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 #include "numeric/system/doubled_products.hpp"
+#include "numeric/system/wide_products.hpp"
 #include "numeric/verdict/local_system.hpp"
 #include "tests/simulation/completeness_auditor.hpp"
 #include "tests/simulation/expect.hpp"
@@ -130,6 +131,7 @@ std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const
 template <numeric::Entry E>
 std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const Product& product,
                                                      const numeric::Scaling& scaling) {
+  if (product.cut) return strips_that_are_right<E>(system, product, scaling);
   std::vector<Index> listed = product.parts;
   const MatrixParts parts{system.n, system.matrix_dtype};
   const numeric::Matrix<E> x(product.x, system.n, product.x.size() / parts.row_size());
@@ -152,6 +154,37 @@ std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const
   return listed;
 }
 
+// A strip is summed in another order, so its sums need only be those of the user's rows but for rounding.
+template <numeric::Entry E>
+std::vector<Index> PassAuditor::strips_that_are_right(const System& system, const Product& product,
+                                                      const numeric::Scaling& scaling) {
+  const matrix::Shape shape = matrix::Shape({}, *product.cut).grown_to(system.n);
+  const numeric::Matrix<E> x(product.x, system.n, product.x.size() / shape.row_size());
+  const auto summation = product.is_doubled ? numeric::Summation::doubled : numeric::Summation::working;
+  const auto own = numeric::Products<E>::zeros(1, x.cols, numeric::Summation::working);
+  std::vector<Index> right;
+  for (Bytes at = 0; const Index part : product.parts) {
+    const Bytes size = shape.rows_in(part) * x.cols * job::bytes_per_sum<E>(summation);
+    const Buffer bytes = product.sums->slice(std::exchange(at, at + size), size);
+    const auto sent = job::unpack<E>(Buffer::copy_of(bytes.view()), shape.rows_in(part), x.cols, summation);
+    bool agrees = true;
+    for (Index i = 0; const Index row : shape.rows_of(part)) {
+      const numeric::RowBlock<E> entries{&system.a.as<const E>()[row * system.n], 1, system.n};
+      numeric::multiply_rows<E>(scaling, row, entries, x, own.signed_sum, own.absolute_sum);
+      for (Index k = 0; k < x.cols; ++k) {
+        const double terms = own.absolute_sum(0, k), least = std::numeric_limits<double>::min();
+        agrees &=
+            !std::isfinite(terms) ||
+            (numeric::modulus(sent.signed_sum(i, k) - own.signed_sum(0, k)) <= 0x1p-48 * terms + least &&
+             std::abs(sent.absolute_sum(i, k) - terms) <= 2 * numeric::kAbsoluteSumSlack * terms + least);
+      }
+      ++i;
+    }
+    if (agrees) right.push_back(part);
+  }
+  return right;
+}
+
 void PassAuditor::check_result(const std::string& job_id, const System& system, const Buffer& x) const {
   const Index width = system.rhs_count * numbers_per_entry(system.dtype);
   std::map<std::uint64_t, std::set<Index>> parts_seen;
@@ -167,10 +200,10 @@ void PassAuditor::check_result(const std::string& job_id, const System& system, 
     auto columns = fingerprints_of_columns(system, factor);
     std::erase_if(columns, [&](std::uint64_t column) { return !parts_seen.contains(column); });
     if (columns.empty()) continue;
-    // A strip is summed in the order of its tiles, so its list of parts is believed too.
-    const auto parts = strips > 0 ? product.parts : job::with_entry(system.matrix_dtype, [&]<class E>(E) {
-      return parts_that_are_right<E>(system, product);
-    });
+    Product placed = product;
+    placed.x = factor, placed.cut = jobs_.at(job_id).cut;
+    const auto parts = job::with_entry(system.matrix_dtype,
+                                       [&]<class E>(E) { return parts_that_are_right<E>(system, placed); });
     for (const std::uint64_t column : columns) parts_seen[column].insert(parts.begin(), parts.end());
   }
   for (const auto& [column, parts] : parts_seen) {

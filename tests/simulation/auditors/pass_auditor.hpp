@@ -21,8 +21,9 @@ class PassAuditor {
     std::vector<Index> parts;
     std::optional<Buffer> sums;  // not for the adjoint
     bool is_doubled = false, has_company = false;
-    std::uint64_t factors = 0;  // if they are low-rank ones
-    Index columns = 0;          // of a product with the adjoint, whose scaling follows them
+    std::uint64_t factors = 0;        // if they are low-rank ones
+    Index columns = 0;                // of a product with the adjoint, whose scaling follows them
+    const codec::Cut* cut = nullptr;  // once x is in the user's order
   };
   struct Job {
     std::string matrix;
@@ -39,6 +40,9 @@ class PassAuditor {
   template <numeric::Entry E>
   static std::vector<Index> parts_that_are_right(const System& system, const Product& product,
                                                  const numeric::Scaling& scaling);
+  template <numeric::Entry E>
+  static std::vector<Index> strips_that_are_right(const System& system, const Product& product,
+                                                  const numeric::Scaling& scaling);
 
   std::map<std::string, Job> jobs_;
   std::map<Epoch, std::pair<std::string, Address>> epochs_;  // the job, and its coordinator
