@@ -85,8 +85,16 @@ void Surveys::note(store::Store& store, const std::shared_ptr<const codec::Cut>&
       const Rows rows(coded_source(store, survey->shape, cut, 0), {}, 1);
       Equilibrator(rows, survey->found).add(part, {.magnitudes = &whole.magnitudes});
       survey->parts[strip] = part.digest;
+      survey->magnitudes[strip] = std::make_shared<const numeric::RowMagnitudes>(whole.magnitudes);
     });
   });
+}
+
+std::shared_ptr<const numeric::RowMagnitudes> Surveys::magnitudes_of(const Shape& shape, const Part& strip) {
+  const auto survey = find(shape.bucket);
+  const bool is_known = survey && survey->magnitudes.contains(strip.index) && survey->shape == shape &&
+                        mark_of(survey->parts.at(strip.index)) == mark_of(strip.digest);
+  return is_known ? survey->magnitudes.at(strip.index) : nullptr;
 }
 
 numeric::Equilibrations Surveys::equilibrate(const Rows& rows, const std::map<Index, PartMark>& marks) {

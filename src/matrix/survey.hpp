@@ -32,6 +32,8 @@ class Surveys {
   // this.
   void note(store::Store& store, const std::shared_ptr<const codec::Cut>& cut, const store::BlockId& block,
             const SlabSurvey& slab);
+  // Of a strip that has arrived here, or else null.
+  std::shared_ptr<const numeric::RowMagnitudes> magnitudes_of(const Shape& shape, const Part& strip);
   // Those of just these rows. It reads the parts by which they differ from those that
   // were noted. `marks` are of the matrix's parts that this worker holds.
   numeric::Equilibrations equilibrate(const Rows& rows, const std::map<Index, PartMark>& marks);
@@ -48,6 +50,8 @@ class Surveys {
     std::map<Index, Digest> parts = {};  // exactly those in `found`
     std::shared_ptr<const codec::Cut> cut = {};
     std::map<Index, Unfinished> unfinished = {};
+    std::map<Index, std::shared_ptr<const numeric::RowMagnitudes>> magnitudes =
+        {};  // of the strips in `parts`
     Semaphore turn{1};
   };
 

@@ -200,6 +200,8 @@ TEST_F(CodedSource, IsSurveyedAsItsSlabsArriveInAnyOrder) {
     const store::Probe spared("survey.spared_reading");
     expect_scales_of_rows(surveys.equilibrate(rows, {{kStrip, mark_of(strip(kStrip).digest)}}));
     EXPECT_EQ(spared.count(), 1);
+    EXPECT_TRUE(surveys.magnitudes_of(shape, strip(kStrip, 1)));
+    EXPECT_FALSE(surveys.magnitudes_of(shape, {kStrip, strip(2).digest}));
     // As if the matrix had other numbers there.
     expect_scales_of_rows(surveys.equilibrate(rows, {{kStrip, 0}}));
     EXPECT_EQ(spared.count(), 1);

@@ -4,6 +4,7 @@
 #include "job/protocol/checks.hpp"
 #include "job/worker/dense/row_dealer.hpp"
 #include "matrix/part_scales.hpp"
+#include "matrix/survey.hpp"
 #include "numeric/kernels/kernels.hpp"
 
 namespace farsolve::job {
@@ -49,7 +50,10 @@ void TileLoader::deal(const wire::InputPass& request, Equilibration* equilibrati
     RowDealer::Hand hand(dealer, part.index);
     const auto between = [&] { hand.send_if_full(); };
     if (equilibrator) {
-      equilibrator->add(part, {.visit = std::bind_front(&RowDealer::Hand::take, &hand), .between = between});
+      const auto known = services_.surveys.magnitudes_of(rows_.shape(), part);
+      equilibrator->add(part, {.magnitudes = known.get(),
+                               .visit = std::bind_front(&RowDealer::Hand::take, &hand),
+                               .between = between});
     } else if (hand.is_wanted()) {
       rows_.scan_tiles(part, [&](const matrix::Tile& tile) { hand.take(tile, {}); }, {.between = between});
     }
