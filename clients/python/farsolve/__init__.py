@@ -10,6 +10,7 @@ from pathlib import Path as _Path
 from numpy.linalg import LinAlgError
 from scipy.linalg import LinAlgWarning
 
+from .blocks import Blocks
 from .client import Client, attach, estimate, share_of_rows, solve, submit, sweep
 from .errors import (Error, IdTaken, Inaccurate, InvalidInput, JobCancelled, JobFailed, NoSuchJob, NotAllowed,
                      OverQuota, SingularMatrix, Timeout, Unavailable)
@@ -25,7 +26,8 @@ __version__ = _Path(__file__).with_name("VERSION").read_text().strip()
 
 __all__ = [
     "solve", "submit", "sweep", "attach", "estimate", "share_of_rows", "lu_factor", "lu_solve", "lu_attach",
-    "Client", "Job", "Factors", "Model", "Outcome", "Group", "Status", "Attempt", "Recovery", "MatrixStatus",
+    "Client", "Job", "Factors", "Blocks", "Model", "Outcome", "Group",
+    "Status", "Attempt", "Recovery", "MatrixStatus",
     "Error", "InvalidInput", "JobFailed", "SingularMatrix", "Inaccurate", "JobCancelled", "Unavailable",
     "Timeout", "IdTaken", "NoSuchJob", "NotAllowed", "OverQuota", "LinAlgError", "LinAlgWarning",
 ]

@@ -14,6 +14,7 @@ from numpy.typing import DTypeLike
 
 from . import library
 from .arrays import Array, travels_as
+from .blocks import Blocks
 from .deadline import Deadline
 from .errors import IdTaken, InvalidInput, concerning
 from .factors import Factors, factor, hold
@@ -113,7 +114,7 @@ class Client:
                         job["id"] and job_of(self._session, job), job["file"], job.get("file_note", ""))
                 for job in jobs]
 
-    def lu_factor(self, a: Numbers | Model, *, id: str | None = None, method: Method = "auto",
+    def lu_factor(self, a: Numbers | Blocks | Model, *, id: str | None = None, method: Method = "auto",
                   precision: Precision = "auto", panel_width: int | None = None,
                   scales: Numbers | None = None, entry_error: float | None = None, keep: str | None = None,
                   label: str = "", group: str = "", coding: Coding = "auto",
@@ -123,7 +124,8 @@ class Client:
         options = job_options(method, precision, panel_width, False, False, entry_error, keep, label, group,
                               coding)
         if callable(a) or isinstance(a, Iterator):
-            raise InvalidInput("to factor rows that are computed, submit them with a b, and use lu_attach")
+            raise InvalidInput("to factor rows that are computed, submit them with a b, and use "
+                               "lu_attach; or give them as farsolve.Blocks")
         with ExitStack() as open_files:
             system = _open_system(a, None, scales, options, open_files)
             check_none_is_empty(system)
@@ -189,7 +191,7 @@ class Client:
         with ExitStack() as open_files, concerning(id, "It is safe to repeat the call."):
             self._session.call("upload", id=id, n=int(n), first_row=rows.start, rows=len(rows), run=run or "",
                                stay=bool(stay), progress=self._session.progress, deadline=deadline,
-                               sources={"A": open_matrix(a_rows, open_files, (len(rows), n))})
+                               sources={"A": open_matrix(a_rows, open_files, (len(rows), n), rows.start)})
         owed.difference_update(rows)
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
@@ -254,7 +256,7 @@ def solve(a: Matrix | Model, b: Numbers | None = None, *,
 
     Parameters
     ----------
-    a : (n, n) array, memory map, HDF5 dataset, path, or a function that yields blocks of rows
+    a : (n, n) array, memory map, HDF5 dataset, path, Blocks, or a function that yields blocks of rows
         It is read a few rows at a time. A function is called again if the cluster needs some rows twice.
     b : (n,) or (n, k) array, HDF5 dataset or path
     id : str, optional

@@ -65,7 +65,7 @@ def _copy(source: Source, name: str, file: IO[bytes]) -> None:
         file.write(slab.data)
     file.seek(start)
     # If each row is as it was, all were there together.
-    for slab in () if isinstance(source, Yielded) else _slabs(source, shape, dtype):
+    for slab in () if source.is_computed else _slabs(source, shape, dtype):
         if not np.array_equal(slab, np.frombuffer(file.read(slab.size), np.uint8)):
             raise InvalidInput(f"{name} changed while it was read")
 

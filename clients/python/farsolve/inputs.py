@@ -10,11 +10,12 @@ from numpy.typing import ArrayLike
 
 from . import hdf5
 from .arrays import Array, as_array
+from .blocks import Blocks, Computed
 from .errors import InvalidInput
-from .sources import Blocks, InMemory, PathLike, Sliced, Source, Yielded
+from .sources import InMemory, PathLike, RowBlocks, Sliced, Source, Yielded
 
 Numbers = ArrayLike | PathLike  # datasets of h5py and the like count as ArrayLike
-Matrix = Numbers | Blocks
+Matrix = Numbers | Blocks | RowBlocks
 Lines = tuple[Numbers, Numbers]  # of a patch: their indices, and their entries
 
 
@@ -84,8 +85,14 @@ def _as_block(given: Any) -> Any:
     return given
 
 
-def open_matrix(given: Matrix, open_files: ExitStack, share: tuple[int, int] | None = None) -> Source:
-    """All of A, or a share of that shape."""
+def open_matrix(given: Matrix, open_files: ExitStack, share: tuple[int, int] | None = None,
+                first_row: int = 0) -> Source:
+    """All of A, or a share of that shape. Only Blocks are all of A even then, and need its first row."""
+    if isinstance(given, Blocks):
+        rows, n = share or (given.n, given.n)
+        if n != given.n:
+            raise InvalidInput(f"n is {n}, and these Blocks have n = {given.n}")
+        return Computed(given, range(first_row, first_row + rows))
     if callable(given):
         make = given
         return Yielded(lambda: map(_as_block, make()), share)

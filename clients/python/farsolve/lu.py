@@ -7,6 +7,7 @@ from typing import Any
 from numpy.typing import ArrayLike
 
 from .arrays import Array
+from .blocks import Blocks
 from .client import Client
 from .errors import InvalidInput
 from .factors import Factors
@@ -14,7 +15,7 @@ from .inputs import Numbers
 from .model import Model
 
 
-def lu_factor(a: Numbers | Model, overwrite_a: bool = False, check_finite: bool = True, *,
+def lu_factor(a: Numbers | Blocks | Model, overwrite_a: bool = False, check_finite: bool = True, *,
               id: str | None = None, keep: str | None = None, progress: bool | None = None,
               **options: Any) -> Factors:
     """Factors A on the cluster, and returns once it is saved there. Raises LinAlgError if it is singular.

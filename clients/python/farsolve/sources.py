@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 from .arrays import COMPLEX, REAL, Array, as_array, is_single, travels_as, unmasked
 from .errors import InvalidInput, Unavailable
 
-Blocks = Callable[[], Iterable[ArrayLike]] | Iterator[ArrayLike]
+RowBlocks = Callable[[], Iterable[ArrayLike]] | Iterator[ArrayLike]
 PathLike = str | os.PathLike[str]
 
 SLAB_BYTES = 32 << 20
@@ -26,6 +26,7 @@ class Source:
     shape: tuple[int, ...] | None = None  # if it is known here
     dtype: np.dtype[Any] = REAL  # in which it travels
     failed = False  # to give some rows
+    is_computed = False  # it lies nowhere, so no second reading need show that it held still
 
     def serve(self, first_row: int, rows: int, cols: int, address: int, afresh: bool) -> None:
         # The library's memory is never made an array, which a traceback could keep for too long.
@@ -49,7 +50,8 @@ class Source:
 
     def _describe(self, name: str, dtype: np.dtype[Any], shape: Iterable[int] | None, **more: object) -> None:
         self.dtype = travels_as(dtype, name)
-        self.description = {"dtype": self.dtype.name, "float32": is_single(dtype), **more}
+        self.description = {"dtype": self.dtype.name, "float32": is_single(dtype),
+                            "computed": self.is_computed, **more}
         if shape is not None:
             self.shape = self.description["shape"] = tuple(map(int, shape))
 
@@ -131,11 +133,13 @@ class Yielded(Source):
 
     Without a shape, they make a square that fits b. The library asks for all rows in turn, from the first."""
 
-    def __init__(self, given: Blocks, shape: tuple[int, int] | None) -> None:
+    is_computed = True
+
+    def __init__(self, given: RowBlocks, shape: tuple[int, int] | None) -> None:
         self._given = given
         blocks = iter(given() if callable(given) else given)
         first = [as_array(block, "a block of A") for block in itertools.islice(blocks, 1)]
-        self._describe("A", first[0].dtype if first else REAL, shape, computed=True,
+        self._describe("A", first[0].dtype if first else REAL, shape,
                        access="in_order" if callable(given) else "once")
         self.width = np.atleast_2d(first[0]).shape[-1] if first else 0
         self._blocks: Iterator[ArrayLike] = itertools.chain(iter(first), blocks)

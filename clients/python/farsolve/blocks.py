@@ -1,0 +1,67 @@
+"""A matrix that a function of the user's computes, a block at a time."""
+
+from __future__ import annotations  # or help() would spell out every alias
+
+from collections.abc import Callable, Iterator
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from .arrays import Array, as_array, is_single, travels_as
+from .errors import InvalidInput
+from .sources import SLAB_BYTES, Source
+
+
+class Blocks:
+    """An n x n matrix that is never held whole. `f(rows, cols)` returns A[numpy.ix_(rows, cols)].
+
+    Both are arrays of indices from 0. f runs in the calling thread. If the cluster needs some entries again,
+    it must give the same bits. With a `dtype` in single precision, the verdict counts that rounding."""
+
+    def __init__(self, f: Callable[[Array, Array], ArrayLike], n: int, dtype: DTypeLike = "float64") -> None:
+        if not callable(f):
+            raise InvalidInput(f"f must be a function of (rows, cols), and its type is {type(f).__name__}")
+        if isinstance(n, bool) or not isinstance(n, int | np.integer) or n < 1:
+            raise InvalidInput(f"n must be a whole number from 1 on, and is {n!r}")
+        try:
+            self.dtype = np.dtype(dtype)
+        except TypeError:
+            raise InvalidInput(f"{dtype!r} is not a dtype") from None
+        travels_as(self.dtype, "A")
+        self.f, self.n = f, int(n)
+
+
+class Computed(Source):
+    """Some consecutive rows of Blocks, which the library may ask for in any order."""
+
+    is_computed = True
+
+    def __init__(self, matrix: Blocks, rows: range) -> None:
+        self._matrix, self._rows = matrix, rows
+        self._describe("A", matrix.dtype, (len(rows), matrix.n))
+        self._top: Array | None = None  # the library names an upload after it, before it reads the parts
+
+    def blocks(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
+        wanted = self._rows[first_row:first_row + rows]
+        if first_row == 0 and (rows == 1 or self._top is not None):
+            if self._top is None:
+                self._top = self._compute(wanted).copy()  # f may use its memory again
+            yield self._top
+            wanted = wanted[1:]
+        height = max(1, SLAB_BYTES // (cols * self.dtype.itemsize))
+        for first in range(0, len(wanted), height):
+            yield self._compute(wanted[first:first + height])
+
+    def _compute(self, rows: range) -> Array:
+        n, stated = self._matrix.n, self._matrix.dtype
+        name = f"f's block of rows {rows[0]} to {rows[-1]}"
+        block = as_array(self._matrix.f(np.arange(rows.start, rows.stop), np.arange(n)), name)
+        if block.shape != (len(rows), n):
+            raise InvalidInput(f"{name} has the shape {block.shape}, and must have {(len(rows), n)}: "
+                               "a row for each of `rows`, and a column for each of `cols`")
+        if (block.dtype.kind == "c" and stated.kind != "c") or is_single(block.dtype) > is_single(stated):
+            raise InvalidInput(f"{name} is {block.dtype}, and Blocks was told {stated}; state f's own dtype")
+        if not (finite := np.isfinite(block)).all():
+            i, j = np.unravel_index(finite.argmin(), finite.shape)
+            raise InvalidInput(f"A must be finite, and f gives {block[i, j]} at row {rows[i]}, column {j}")
+        return block

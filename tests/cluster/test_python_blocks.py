@@ -1,0 +1,113 @@
+"""farsolve.Blocks: A as a function of rows and columns, on a cluster and here."""
+
+import threading
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import pytest
+from common import new_id
+
+import farsolve
+from farsolve_lab.system import Array
+
+pytestmark = pytest.mark.usefixtures("configured")
+
+Way = Callable[[farsolve.Blocks, Array], Array]
+
+
+def by_three_senders(a: farsolve.Blocks, b: Array) -> Array:
+    client, id = farsolve.Client(), new_id()
+    for index in range(3):
+        client.upload(a, id=id, n=a.n, rows=slice(a.n * index // 3, a.n * (index + 1) // 3))
+    return client.commit(id, b).result()
+
+
+WAYS: dict[str, Way] = {
+    "solve": farsolve.solve,
+    "submit": lambda a, b: farsolve.submit(a, b, id=new_id()).result(),
+    "factor": lambda a, b: farsolve.lu_solve(farsolve.lu_factor(a), b),
+    "upload": by_three_senders,
+    "here": lambda a, b: farsolve.solve(a, b, here=True),
+}
+every_way = pytest.mark.parametrize("way", WAYS.values(), ids=WAYS)
+
+
+@every_way
+@pytest.mark.parametrize("n, dtype", [(90, "complex128"), (1100, "float64")])
+def test_each_entry_is_asked_for_once_by_the_callers_thread(way: Way, n: int, dtype: str) -> None:
+    random = np.random.default_rng(n)
+    a = random.standard_normal((n, n * np.dtype(dtype).itemsize // 8)).view(dtype) + 99 * np.eye(n)
+    b = random.standard_normal(n)
+    asked, buffer, threads = np.zeros((n, n), int), np.empty_like(a), set()
+
+    def f(rows: Array, cols: Array) -> Array:
+        threads.add(threading.current_thread())
+        asked[np.ix_(rows, cols)] += 1
+        buffer[:len(rows)] = a[np.ix_(rows, cols)]
+        cols += 1  # as for a Fortran routine
+        return buffer[:len(rows)]
+
+    assert a @ way(farsolve.Blocks(f, n, dtype), b) == pytest.approx(b, abs=1e-8)
+    assert (asked == 1).all() and threads == {threading.current_thread()}
+
+
+def identity(rows: Array, cols: Array) -> Array:
+    return np.equal.outer(rows, cols).astype(float)
+
+
+@every_way
+def test_a_wrong_block_is_named(way: Way) -> None:
+    wrong: list[tuple[Callable[[Array, Array], Any], str]] = [
+        (lambda i, j: identity(i, j)[:, 1:], r"has the shape \(\d+, 29\), and must have \(\d+, 30\)"),
+        (lambda i, j: identity(i, j).ravel(), "has the shape"),
+        (lambda i, j: None, "f's block of rows 0 to .* must be a dense array of numbers"),
+        (lambda i, j: 1j * identity(i, j), "is complex128, and Blocks was told float64"),
+        (lambda i, j: identity(i, j).astype("f4"), "is float32, and Blocks was told float64"),
+        (lambda i, j: np.where(np.outer(i == 25, j == 7), np.nan, identity(i, j)), "nan at row 25, column 7"),
+    ]
+    for f, message in wrong:
+        with pytest.raises(farsolve.InvalidInput, match=message):
+            way(farsolve.Blocks(f, 30), np.ones(30))
+
+
+@every_way
+def test_the_functions_own_exception_reaches_the_caller(way: Way) -> None:
+    mine = ZeroDivisionError("element 12 has no area")
+
+    def f(rows: Array, cols: Array) -> Array:
+        if 700 in rows:
+            raise mine
+        return identity(rows, cols)
+
+    with pytest.raises(ZeroDivisionError) as raised:
+        way(farsolve.Blocks(f, 1100), np.ones(1100))
+    assert raised.value is mine
+
+
+@pytest.mark.parametrize("here", [False, True])
+def test_single_precision_counts_as_rounded(here: bool) -> None:
+    hilbert = farsolve.Blocks(lambda i, j: (1 / (np.add.outer(i, j) + 1)).astype("f4"), 9, "float32")
+    with pytest.raises(np.linalg.LinAlgError):
+        farsolve.solve(hilbert, np.ones(9), here=here)
+
+
+def test_it_is_the_same_job_as_its_array() -> None:
+    id, b = new_id(), np.arange(1200.)
+    farsolve.submit(np.eye(1200), b, id=id)
+    assert farsolve.solve(farsolve.Blocks(identity, 1200), b, id=id) == pytest.approx(b)
+    with pytest.raises(farsolve.IdTaken):
+        farsolve.solve(farsolve.Blocks(lambda i, j: 2 * identity(i, j), 1200), b, id=id)
+
+
+def test_wrong_arguments_are_refused() -> None:
+    wrong: list[Any] = [(np.eye(3), 3), (identity, 0), (identity, 3.0), (identity, 3, "real"),
+                        (identity, 3, str), (identity, 3, "float16")]
+    for arguments in wrong:
+        with pytest.raises(farsolve.InvalidInput):
+            farsolve.Blocks(*arguments)
+    with pytest.raises(farsolve.InvalidInput, match="these Blocks have n = 3"):
+        farsolve.Client().upload(farsolve.Blocks(identity, 3), id=new_id(), n=4, rows=slice(2))
+    for way in WAYS.values():
+        with pytest.raises(farsolve.InvalidInput):
+            way(farsolve.Blocks(identity, 3), np.ones(4))
