@@ -2,12 +2,14 @@
 
 They are built from the checkout around this folder, or taken from the build or installation that
 $FARSOLVE_PREFIX names. If that has the farsolve command, the package gets it too, for here=True.
+Their notices go into its folder licences/.
 """
 
 import os
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 from setuptools import Distribution, setup
@@ -25,6 +27,10 @@ COMMAND = "bin/farsolve"
 # These must match the rest of the process, and OpenSSL must get the machine's updates.
 THE_MACHINES_OWN = re.compile(r"lib(c|m|dl|rt|pthread|resolv|mvec|stdc\+\+|gcc_s|ssl|crypto|z)\.so")
 MEMORY_PER_COMPILER = 1 << 30
+# Debian's packages of headers whose code is compiled in, so that no loader knows of them.
+COMPILED_IN = ["libboost-dev", "libfmt-dev", "libtomlplusplus-dev", "nlohmann-json3-dev"]
+COMPILED_INTO_COMMAND = ["libcli11-dev"]
+SHARE = Path("/usr/share")
 
 
 def build() -> Path:
@@ -51,6 +57,41 @@ def libraries_of(binary: Path) -> dict[str, str]:
     return {name: path for name, path in found if not THE_MACHINES_OWN.match(name)}
 
 
+def ask_dpkg(*words: str) -> list[str]:
+    if not shutil.which("dpkg-query"):
+        return []
+    return subprocess.run(["dpkg-query", *words], capture_output=True, text=True).stdout.splitlines()
+
+
+def owners_of(libraries: list[str]) -> dict[str, str]:
+    """By name, and not by path: a bundle's libraries are copies."""
+    lines = ask_dpkg("--search", *(f"*/lib/*-linux-*/{name}" for name in libraries))
+    found = re.findall(r"^([^\s:,]+)\S*: .*/(.+)$", "\n".join(lines), re.MULTILINE)
+    owners = {name: owner for owner, name in found}
+    return {name: owners.get(name, "") for name in libraries}
+
+
+def add_notices(package: Path) -> None:
+    """They are this machine's, as the libraries are. Only Debian and its kin say where they lie."""
+    folder = package / "licences"
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir()
+    libraries = sorted({file.name for file in package.glob("lib/**/*.so*")} - {"libfarsolve.so"})
+    headers = COMPILED_IN + (COMPILED_INTO_COMMAND if (package / COMMAND).exists() else [])
+    index = ["Others' code in this package: its notice, and the source package that it was built from.", ""]
+    for name, owner in (owners_of(libraries) | {header: header for header in headers}).items():
+        if not owner or not (notice := SHARE / "doc" / owner / "copyright").is_file():
+            index.append(f"{name}: NO NOTICE WAS FOUND; add one before you pass this package on")
+            print(f"warning: {index[-1]}", file=sys.stderr)
+            continue
+        source = ask_dpkg("--show", "--showformat=${source:Package} ${source:Version}\n", owner)
+        index.append(f"{name}: {owner}.txt, {''.join(source[:1])}")
+        shutil.copy(notice, folder / f"{owner}.txt")
+    if (SHARE / "common-licenses").is_dir():  # the notices refer to these texts
+        shutil.copytree(SHARE / "common-licenses", folder / "common-licenses")
+    (folder / "README.txt").write_text("\n".join(index) + "\n")
+
+
 class BuildWithLibrary(build_py):  # type: ignore[misc]
     def run(self) -> None:
         super().run()
@@ -70,6 +111,7 @@ class BuildWithLibrary(build_py):  # type: ignore[misc]
             for library, path in libraries_of(prefix / COMMAND).items():
                 if not (package / "lib" / library).exists():  # apart, so that no caller gets our BLAS
                     shutil.copy(path, package / "lib/programs" / library)
+        add_notices(package)
 
 
 class WithBinaries(Distribution):  # type: ignore[misc]

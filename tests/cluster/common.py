@@ -42,3 +42,15 @@ def read_live_files(folder: Path, pattern: str) -> dict[Path, bytes]:
 
 def wait_until_it_serves(cluster: Cluster, worker: str) -> None:
     wait_until(lambda: cluster.run("list", via=worker, timeout=2).code == 0, f"{worker} to serve")
+
+
+def check_notices(package: Path) -> None:
+    """Each library that the Python package carries has its notice, and so has what is compiled in."""
+    folder = package / "licences"
+    listed = dict(line.split(": ", 1) for line in (folder / "README.txt").read_text().splitlines()[2:])
+    carried = {file.name for file in package.glob("lib/**/*.so*")} - {"libfarsolve.so"}
+    assert "libzstd.so.1" in carried and carried | {"nlohmann-json3-dev"} <= listed.keys()
+    for name, entry in listed.items():
+        assert "copyright" in (folder / entry.partition(",")[0]).read_text(errors="replace").lower(), name
+    assert "facebook/zstd" in (folder / "libzstd1.txt").read_text()
+    assert (folder / "common-licenses/Apache-2.0").is_file()

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from common import BUILD_EXAMPLE, ROOT, Example
+from common import BUILD_EXAMPLE, ROOT, Example, check_notices
 
 from farsolve_lab import Cluster
 from farsolve_lab.bundle import OPENSSL, THE_MACHINES_OWN, add_wheel, libraries_of, make_bundle
@@ -59,6 +59,7 @@ def test_a_moved_bundle_solves_with_only_its_own_programs_and_libraries(
             """], cwd=shutil.copytree(ROOT / "examples", scratch / "examples"), check=True, text=True,
                                  stdout=subprocess.PIPE)
         assert callers.stdout.count("charge 9.07") == 2
+        check_notices(scratch / "examples/site/farsolve")
 
 
 def test_a_moved_bundle_builds_a_model_and_has_the_examples(bundle: Path, scratch: Path) -> None:

@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from common import ROOT, NewCluster
+from common import ROOT, NewCluster, check_notices
 from jupyter_client.manager import run_kernel
 
 pytestmark = pytest.mark.usefixtures("configured")
@@ -52,6 +52,7 @@ def install_and_solve(what: object, scratch: Path) -> Path:
     shutil.rmtree(scratch / "source")
     assert run(python, "-I", "-c", SOLVE_FROM_HDF5, scratch / "A.h5", PATH="").stdout == "[1. 2.]\n"
     [typed] = scratch.glob("venv/lib/*/site-packages/farsolve/py.typed")
+    check_notices(typed.parent)
     return typed.parent
 
 
