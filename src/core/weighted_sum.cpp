@@ -22,14 +22,14 @@ void add_times(WeightedSum& sum, Word outer, Word low, Wide high) {
   add_at(sum, 2, Wide(outer) * Word(high >> 64));
 }
 
-#ifdef __x86_64__
-// So many times three digits of 52 bits fit in a word.
-constexpr Index kMostInDigits = 1024;
-
 // The address need not be valid.
 void fetch_ahead(const void* of) {
   __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(of) + 2 * kKiB));
 }
+
+#ifdef __x86_64__
+// So many times three digits of 52 bits fit in a word.
+constexpr Index kMostInDigits = 1024;
 
 // With x = x0 + 2^52·x1, and likewise w, in half as many instructions as by halves. The multiplier sees only
 // the lowest 52 bits of a word.
@@ -66,6 +66,7 @@ void add_in_halves(WeightedSum& sum, Word outer, const Word* weights, const doub
   in_word_lanes(count, [&]<class Words>(Index first, Index end) {
     Words wrapped_here[4] = {}, upper_here[4] = {}, x, w, product;
     for (Index k = first; k < end; k += kLanesOf<Words>) {
+      fetch_ahead(numbers + k), fetch_ahead(weights + k);
       load(x, numbers + k), load(w, weights + k);
       x += 1;
 #pragma GCC unroll 4

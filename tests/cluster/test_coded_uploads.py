@@ -79,8 +79,23 @@ def test_any_layout_is_solved_from_far_fewer_bytes(cluster: Cluster, tap: Tap, s
 @pytest.mark.parametrize("method", ["low-rank", "dense"])
 def test_a_generated_example_is_solved(cluster: Cluster, scratch: Path, method: str) -> None:
     system = System.example(scratch, "dam", N, seed=3)
-    cluster.ask("solve", "-o", system.x, example="dam", n=N, seed=3, coding="coded", method=method)
+    job = cluster.ask("solve", "-o", system.x, example="dam", n=N, seed=3, coding="coded", method=method)
     system.check()
+    assert job["matrix"]["coded"]
+
+
+@pytest.mark.parametrize("example, is_coded", [("conductors", True), ("random", False)])
+def test_a_large_matrix_is_coded_by_default_unless_it_is_noise(cluster: Cluster, tap: Tap, example: str,
+                                                               is_coded: bool) -> None:
+    job_id = new_id()
+    sender = Running(program(), "submit", "--example", example, "--n", 11_600, "--id", job_id, "--via", "tap",
+                     config=tap.config)
+    try:
+        wait_until(lambda: tap.parts, "its first numbers")
+    finally:
+        sender.kill()
+    assert bool(slabs_in(tap.parts)) == is_coded
+    cluster.ask("delete", job_id)
 
 
 def test_a_small_matrix_goes_raw_by_default(tap: Tap) -> None:

@@ -101,6 +101,14 @@ def test_neither_a_remnant_in_a_workspace_nor_numpy_keeps_a_matrix(cluster: Clus
         """, cluster.add_user(f"u{uuid.uuid4().hex[:8]}").config)
 
 
+def test_a_matrix_travels_coded_if_the_environment_asks(cluster: Cluster, scratch: Path) -> None:
+    run_python(scratch, """
+        os.environ["FARSOLVE_CODING"] = "coded"
+        assert np.allclose(sl.lu_solve(sl.lu_factor(a), a @ x), x)
+        assert [job["matrix"]["coded"] for job in jobs()] == [True]
+        """, cluster.add_user(f"u{uuid.uuid4().hex[:8]}").config)
+
+
 def test_without_a_cluster_small_orders_work_and_no_large_one_seems_to(scratch: Path) -> None:
     assert "set FARSOLVE_CONFIG" in run_python(scratch, """
         small = a[:19, :19]
