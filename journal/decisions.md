@@ -360,3 +360,5 @@
 - 3770 [The sender's strips are not the solver's blocks](3770-the-senders-strips-are-not-the-solvers-blocks.md)
 - 3810 [Classes of traffic](3810-classes-of-traffic.md)
 - 3860 [Repair waits for a planned stop, until any other fault](3860-repair-waits-for-a-planned-stop.md)
+- 3771 [One decoding a round](3771-one-decoding-a-round.md)
+- 3890 [A function of blocks is a source of rows in any order](3890-blocks-are-rows-in-any-order.md)

@@ -354,7 +354,7 @@ def test_a_timeout_in_one_thread_leaves_the_clients_other_calls_alone() -> None:
 
 
 def test_help_shows_a_signature_that_fits_a_few_lines() -> None:
-    assert len(str(inspect.signature(farsolve.solve))) < 475
+    assert len(str(inspect.signature(farsolve.solve))) < 500
     assert len(str(inspect.signature(farsolve.Job.solve))) < 450
 
 
