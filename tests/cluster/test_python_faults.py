@@ -69,6 +69,32 @@ def test_lost_parts_are_read_and_sent_again_but_never_mixed_with_others(
         once.result()
 
 
+def test_lost_parts_of_blocks_are_computed_again_but_never_mixed_with_others(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4, settings={"upload_expiry_s": 2})
+    client = farsolve.Client(cluster.config)
+    a, b = np.kron(np.eye(3), A), np.tile(B, 3)  # too large to go in one request
+
+    def solve_expiring_once(job_id: str, second: Array) -> Array:
+        seen = np.zeros(len(a), bool)
+
+        def f(rows: Array, cols: Array) -> Array:
+            if seen.all():
+                return second[rows]
+            seen[rows] = True
+            if seen.all():
+                wait_until(lambda: stored_parts(cluster, job_id) > 0, "a part to be stored")
+                wait_until(lambda: cluster.request("GET", f"/v1/jobs/{job_id}").status == 404, "its expiry")
+            return a[rows]
+
+        return client.solve(farsolve.Blocks(f, len(a)), b, id=job_id)
+
+    with ThreadPoolExecutor() as pool:
+        same, other = (pool.submit(solve_expiring_once, *case) for case in [("same", a), ("other", a + 1)])
+    assert np.allclose(a @ same.result(), b)
+    with pytest.raises(farsolve.InvalidInput, match="A changed while it was read"):
+        other.result()
+
+
 def test_a_wait_outlasts_the_loss_of_every_worker_and_a_submission_does_not(
         new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4)
