@@ -187,6 +187,21 @@ def test_only_the_slabs_that_are_lost_after_the_commit_are_sent_again(new_cluste
     cluster.finish("job", system)
 
 
+def test_a_matrix_that_is_gone_with_its_order_is_sent_again_in_any_layout(new_cluster: NewCluster,
+                                                                          scratch: Path) -> None:
+    cluster, a = new_cluster(workers=4, settings={"cache_retention_s": 1}), shuffled(ring())
+    system, by_columns = system_of(scratch, a), system_of(scratch / "F", np.asfortranarray(a))
+    cluster.ask("factor", system.a, id="job", coding="coded", keep="1s")
+    cut = cluster.request("GET", "/v1/jobs/job/cut")
+    assert cut.status == 200
+    cluster.watch("job", lambda job: not job["matrix"]["stored"])
+    wait_until(lambda: not holders_of(cluster, cut.body[:256]), "the cut to be erased", every_s=0.5)
+    cluster.restart(*cluster.workers())  # which remember it
+    cluster.ask("factor", by_columns.a, id="job")
+    cluster.ask("solve", system.b, "-o", system.x, matrix_of="job")
+    system.check()
+
+
 def test_a_slab_that_a_worker_refuses_is_sent_again_without_coding(tap: Tap, scratch: Path) -> None:
     sizes: list[int] = []
 

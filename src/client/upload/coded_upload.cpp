@@ -1,5 +1,6 @@
 #include "client/upload/coded_upload.hpp"
 
+#include "client/rows/array_view.hpp"
 #include "client/rows/parallel.hpp"
 #include "client/upload/send_queue.hpp"
 #include "codec/strips/choice.hpp"
@@ -26,6 +27,29 @@ void on_all_cores(Index count, const std::function<void(Index)>& body) {
 Bytes raw_size_of(const Lines& lines) {
   return lines.rows() * lines.source().numbers_per_row() * kNumberBytes;
 }
+
+// Lines as a sender with another layout would see them.
+class SeenAs final : public codec::Entries {
+ public:
+  SeenAs(const Lines& lines, bool is_turned, bool has_cheap_columns)
+      : lines_(lines), is_turned_(is_turned), has_cheap_columns_(has_cheap_columns) {}
+
+  Index rows() const override { return lines_.rows(); }
+  Index cols() const override { return lines_.cols(); }
+  Dtype dtype() const override { return lines_.dtype(); }
+  bool has_cheap_columns() const override { return has_cheap_columns_; }
+  void read(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out) const override {
+    if (!is_turned_) return lines_.read(rows, cols, out);
+    std::vector<double> turned(out.size());
+    lines_.read(cols, rows, turned);
+    ArrayView{turned.data(), dtype(), std::ssize(rows), std::ssize(cols), 1, std::ssize(rows)}.pack(
+        out.data());
+  }
+
+ private:
+  const Lines& lines_;
+  const bool is_turned_, has_cheap_columns_;
+};
 
 }  // namespace
 
@@ -125,8 +149,13 @@ bool CodedUpload::settle_form() {
   for (int tries = 0; tries < kMostTriesOfCuts; ++tries) {
     if (!uploader_.cut_sha256().empty() && uploader_.cut_sha256() != cut_sha256_) {
       const Result<std::string> bytes = uploader_.fetch_cut();
-      if (!bytes && bytes.error().code == Code::not_found && !maker_) return false;
-      if (bytes || bytes.error().code != Code::not_found) take_cut(bytes.value());
+      if (bytes || bytes.error().code != Code::not_found) {
+        take_cut(bytes.value());
+      } else if (uploader_.job().at("state") != "uploading") {
+        find_lost_cut();
+      } else if (!maker_) {
+        return false;
+      }
     }
     if (!uploader_.put_cut(cut_bytes_, cut_sha256_, maker_->cut())) return false;
     if (uploader_.cut_sha256() == cut_sha256_) return true;
@@ -150,8 +179,33 @@ void CodedUpload::choose_cut() {
     if (!trial.is_worth_coding()) return;
     cheapest_ = trial.cheapest();
   }
+  take_cut(cut_with(std::move(ordering)));
+}
+
+// A committed job takes only the slabs of its own cut. The same numbers give that again, if they are sampled
+// as its first sender did.
+void CodedUpload::find_lost_cut() {
+  for (const bool is_turned : {false, true}) {
+    for (const bool has_cheap_columns : {true, false}) {
+      if ((is_turned || has_cheap_columns) && !lines_.has_cheap_columns()) continue;
+      codec::Ordering ordering =
+          codec::find_ordering(SeenAs(lines_, is_turned, has_cheap_columns), on_all_cores);
+      if (is_turned) std::swap(ordering.rows, ordering.cols);
+      const std::string bytes = cut_with(std::move(ordering));
+      if (to_hex(sha256(bytes)) == uploader_.cut_sha256()) return take_cut(bytes);
+    }
+  }
+  throw Failure(error(Code::conflict,
+                      "job {} has lost its coded matrix with the order of its rows, and this A gives another "
+                      "order; give the same A as an array or a .npy file, on the kind of machine that first "
+                      "sent it, or choose another id",
+                      submission_.id));
+}
+
+// The ordering is that of the lines.
+std::string CodedUpload::cut_with(codec::Ordering ordering) const {
   if (lines_.are_columns()) std::swap(ordering.rows, ordering.cols);
-  take_cut(codec::Cut(own_id(submission_.id), lines_.dtype(), std::move(ordering)).encode());
+  return codec::Cut(own_id(submission_.id), lines_.dtype(), std::move(ordering)).encode();
 }
 
 void CodedUpload::take_cut(const std::string& bytes) {

@@ -111,7 +111,7 @@ bool Uploader::put_cut(const std::string& bytes, const std::string& digest, cons
   plan_.erase("whole_part_homes");
   plan_.update(reply.value());
   if (plan_.at("homes").empty()) throw Failure(unexpected_reply());
-  homes_ = std::make_shared<HomeChooser>(plan_, this->cut().count(), kUsualSlab);  // rooms count raw parts
+  homes_ = std::make_shared<HomeChooser>(plan_, cut.strips(), kUsualSlab);
   bands_ = cut.bands();
   homes_of_strips_.clear();
   return true;
