@@ -23,8 +23,9 @@ A coded job's input digest covers its Sum and the id that brought the matrix, an
 | slabs | another cut | the Sum |
 | raw parts | slabs | the fingerprint. If that shows nothing, the sender opens the job again and goes raw |
 | slabs | raw digests | the fingerprint. Without one, a worker decodes the matrix and hashes its raw parts |
+| either | another job's matrix, and one of the two is coded | both are read, and summed with a new key. I had missed this case, and it was refused as other data |
 
-A raw part's rows are scattered over the strips. With batches of 256 MiB the last case decodes the matrix once for each batch, so its cost grows with n⁴. It stops at 32 GiB, and then answers that it cannot tell. Having the sender hash raw parts too would cost it a second reading of A in the user's order, for every job.
+A raw part's rows are scattered over the strips. With batches of 256 MiB hashing them decodes the matrix once for each batch, so its cost grows with n⁴. It stops at 32 GiB, and then answers that it cannot tell. Having the sender hash raw parts too would cost it a second reading of A in the user's order, for every job.
 
 **A hole that the first version of the design had.** A user who borrows a shared matrix may send its lost parts again, which is safe while a part is its SHA-256. With sums, the borrower could put other numbers into the owner's matrix. So only the owner sends slabs again, and only the owner sees the cut.
 

@@ -225,8 +225,9 @@ HttpReply Api::put_part(const HttpRequest& request) {
   if (of_matrix) {
     bool parity_deferred = false;
     const std::string home_site = parameter(request, "home_site");
-    const auto digest = [&](const char* name) { return parse_digest(parameter(request, name)); };
-    (is_slab ? worker_.uploads().put_slab(part, digest("cut"), digest("sum"), home_site, &parity_deferred)
+    (is_slab ? worker_.uploads().put_slab(part, parse_digest(parameter(request, "cut")),
+                                          parse_sum("sum", parameter(request, "sum")), home_site,
+                                          &parity_deferred)
              : worker_.uploads().put_matrix_part(part, home_site, &parity_deferred))
         .value();
     // Such a job is most likely low-rank. If not, there is time while it waits for its parity.

@@ -1,10 +1,12 @@
 #include "node/ingest/same_matrix.hpp"
 
 #include <cstring>
+#include <numeric>
 #include <set>
 
 #include "codec/slabs/slab.hpp"
 #include "core/api/part_assembly.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "core/api/share.hpp"
 #include "core/probe.hpp"
 #include "matrix/manifest/cuts.hpp"
@@ -18,6 +20,10 @@ namespace {
 constexpr Bytes kBatchSize = 256 * kMiB;
 constexpr Bytes kMostDecoded = 32 * kGiB;  // well within a client's timeout
 constexpr Index kSlabsAtOnce = 4;
+
+struct Turns {
+  Semaphore one{1};
+};
 
 // A coded matrix, in the parts that a plain sender makes.
 class SecondReading {
@@ -58,10 +64,6 @@ class SecondReading {
   }
 
  private:
-  struct Turns {
-    Semaphore one{1};
-  };
-
   std::set<Index> strips_of(std::span<const Index> parts) const {
     std::set<Index> strips;
     for (const Index part : parts)
@@ -102,6 +104,32 @@ class SecondReading {
   const std::shared_ptr<const codec::Cut> cut_;
   std::vector<Index> strip_of_row_;
 };
+
+codec::Sum sum_of_stored(store::Store& store, const pb::StoredMatrix& stored, const MatrixParts& rows,
+                         const codec::Identity& identity) {
+  matrix::Manifest manifest = matrix::Manifest::read(store, stored, rows.n);
+  manifest.locate(store.inventory(stored.bucket()).value());
+  const auto cut = stored.has_coding() ? matrix::read_cut(store, stored, rows.n) : nullptr;
+  std::vector<Index> all(rows.n);
+  std::iota(all.begin(), all.end(), 0);
+  codec::Sum total;
+  for_each_index(cut ? cut->slabs() : rows.count(), kSlabsAtOnce, [&](Index index) {
+    const matrix::Manifest::Entry& part = manifest.parts.at(index);
+    if (!part.is_found) throw Failure({Code::not_found, "some of it is no longer stored"});
+    const Buffer bytes = store.get({stored.bucket(), index, part.stored.block}, part.holders).value();
+    codec::Sum sum;
+    const auto add = [&](auto is, auto js, codec::ConstTile tile) {
+      sum += codec::sum_of(identity, is, js, tile);
+    };
+    offload(Lane::io, [&] {
+      if (cut) return codec::Slab::parse(*cut, index, bytes.view())->decode(add).value();
+      const auto own = std::span(all).subspan(rows.first_row(index), rows.rows(index));
+      sum = codec::Sum(identity.of_rows(own, all, bytes.as<const double>()));
+    });
+    total += sum;
+  }).value();
+  return total;
+}
 
 bool has_same_fingerprint(const pb::Job& job, const Submission& commit) {
   return job.matrix_of().empty() && !commit.fingerprint.empty() &&
@@ -150,6 +178,31 @@ bool restate_for(const pb::Job& job, Submission& commit, store::Store& store) {
   probe("node.same_matrix_in_other_parts");
   commit.matrix_parts.reset(), commit.coding.reset();
   return true;
+}
+
+// Their own sums have other keys. The new one is drawn now, so that neither matrix was made to fit it.
+bool has_same_root(const pb::Job& job, const pb::Job& lender, store::Store& store) {
+  const MatrixParts rows{root_order(job), job.matrix().dtype()};
+  if (root_order(lender) != rows.n || lender.matrix().dtype() != rows.dtype || job.matrix().has_computed() ||
+      lender.matrix().has_computed())
+    return false;
+  const auto same = capture([&] {
+    if (2 * rows.n * rows.row_size() > kMostDecoded)
+      throw Failure({Code::not_found, "they are too large to be read for that"});
+    const auto turn = store.companion<Turns>().one.acquire();
+    const std::string key = fmt::format("{} {}", this_runtime().random(), this_runtime().random());
+    std::optional<codec::Identity> identity;
+    offload(Lane::io, [&] { identity.emplace(key, rows.n, rows.n, rows.dtype); });
+    return sum_of_stored(store, job.matrix(), rows, *identity) ==
+           sum_of_stored(store, lender.matrix(), rows, *identity);
+  });
+  if (same || same.error().code != Code::not_found) return same.value();
+  throw Failure(
+      error(Code::conflict,
+            "the id {} is taken by a job on another job's matrix, and since one of the two is coded, "
+            "nothing shows whether they have the same numbers ({}); name the same job as before, or choose "
+            "another id",
+            job.id(), same.error().message));
 }
 
 bool coded_matrix_has(store::Store& store, const pb::Job& job, const pb::Share& share) {

@@ -11,6 +11,9 @@ namespace farsolve::node {
 // commit no longer names any. Fails with corrupt if its sender can do better by opening the job again.
 bool restate_for(const pb::Job& job, Submission& commit, store::Store& store);
 
+// Whether a load case's matrix has the numbers of another job's, apart from their patches. It reads both.
+bool has_same_root(const pb::Job& job, const pb::Job& lender, store::Store& store);
+
 // Whether the job's coded matrix has these raw parts and pieces. It decodes their rows. Fails with not_found
 // if they are gone, or too many.
 bool coded_matrix_has(store::Store& store, const pb::Job& job, const pb::Share& share);

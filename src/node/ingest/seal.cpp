@@ -297,8 +297,13 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
       if (named.matrix_of.empty()) return manifest_of(job.matrix());
       if (named.matrix_of == job.matrix_of())
         return patches = patches_lent_to(job), manifest_of(job.matrix());
-      lent = lender(named.matrix_of, named.shape).matrix();
-      return patches = lent.patched().identity(), manifest_of(lent);
+      const pb::Job lending = lender(named.matrix_of, named.shape);
+      lent = lending.matrix(), patches = lent.patched().identity();
+      const pb::Blob own = manifest_of(job.matrix());
+      const bool must_be_read =
+          (lent.has_coding() || job.matrix().has_coding()) && lent.bucket() != job.matrix().bucket() &&
+          job.input_digest() == input_digest(named, own, patches_meant_by(named, patches));
+      return must_be_read && has_same_root(job, lending, store_) ? own : manifest_of(lent);
     }();
     if (job.input_digest() != input_digest(named, manifest, patches_meant_by(named, patches)) ||
         !inherits_the_same_error(job, named, lent))

@@ -262,6 +262,31 @@ TEST_F(CodedUpload, IsTheSameJobInAnotherCutOrInRawPartsAndNoOtherNumbersAre) {
   });
 }
 
+TEST_F(CodedUpload, HasALoadCaseThatMayBeRepeatedOnAnyJobWithItsNumbers) {
+  cluster.run([&] {
+    send(system, coded), commit(system, coded).value();
+    const auto load_case_on = [&](const std::string& lender) {
+      System load = sparse_system("case", 1);
+      load.submission.matrix_parts.reset(), load.submission.matrix_of = lender;
+      return cluster.at("a1",
+                        [&](Worker& w) { return w.uploads().submit(load.submission, load.rhs.bytes, {}); });
+    };
+    const Digest input = load_case_on("job")->input_digest();
+    for (const examples::Seed seed : {1, 2}) {
+      const System raw = sparse_system(fmt::format("raw{}", seed), seed),
+                   twin = sparse_system(fmt::format("coded{}", seed), seed);
+      const CodedMatrix a(numbers_of(twin),
+                          CodedMatrix::random_cut(twin.submission.job_id, kOrder, pb::FLOAT64, 5, 3));
+      cluster.upload("a1", raw).value(), cluster.commit("a1", raw).value();
+      send(twin, a), commit(twin, a).value();
+      for (const System* lender : {&raw, &twin}) {
+        const auto again = load_case_on(lender->submission.job_id);
+        EXPECT_TRUE(seed == 1 ? again->input_digest() == input : again.error().code == Code::conflict);
+      }
+    }
+  });
+}
+
 // A borrower could forge a slab of the same sum.
 TEST_F(CodedUpload, ShowsItsCutToNoOtherUserWhoBorrowsIt) {
   cluster.run([&] {

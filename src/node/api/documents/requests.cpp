@@ -175,6 +175,13 @@ pb::Share parse_share(const Json& document) {
   return share;
 }
 
+Digest parse_sum(std::string_view name, const std::string& hex) {
+  const auto sum = capture([&] { return parse_digest(hex); });
+  return sum ? sum.value()
+             : throw Failure(
+                   error(Code::invalid, "{} must be a sum of entries, in 64 hexadecimal digits", name));
+}
+
 Submission parse_submission(const std::string& job_id, const Json& document) {
   Submission submission{.job_id = job_id,
                         .shape = parse_shape(document),
@@ -193,8 +200,9 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
   if (document.contains("cut_sha256")) {
     pb::Coding& coding = submission.coding.emplace();
     coding.set_cut_sha256(parse_digest(document["cut_sha256"]));
-    coding.set_sum(parse_digest(document.at("matrix_sum")));
-    coding.set_sent_bytes(std::max<Bytes>(0, integer_in(document, "sent_bytes", 0)));
+    coding.set_sum(parse_sum("matrix_sum", document.value("matrix_sum", "")));
+    coding.set_sent_bytes(integer_in(document, "sent_bytes", 0));
+    if (coding.sent_bytes() < 0) throw Failure(error(Code::invalid, "sent_bytes cannot be negative"));
   }
   submission.user = document.value("user", "");
   submission.rereadable = document.value("rereadable", false);

@@ -31,6 +31,7 @@ std::optional<pb::ComputedMatrix> parse_model(const Json& document);
 bool computes_rhs(const Json& document);
 Shape parse_shape(const Json& document);
 pb::Share parse_share(const Json& document);
+Digest parse_sum(std::string_view name, const std::string& hex);
 Submission parse_submission(const std::string& job_id, const Json& document);
 
 template <class Number>
