@@ -34,4 +34,8 @@ The last cluster's tiles wait until the watch has confirmed all rows. So a mixtu
 
 The floor is the encoder's 0.65 to 0.8, and about 0.15 for reading and dealing. The sums take 0.25: five passes of 64-bit products, two before the reordering, two after it, and the fingerprint. The fingerprint cannot share the identity's work, since earlier jobs have stored it with other weights.
 
+The whole client took 2.2 for `dam` 105,000, with its generation and TLS to a sink, and peaked at 1.6 GB. On a local cluster behind 300 Mbit/s, `dam` 16,000 went up in 27 s, where its raw bytes need 55.
+
+**A lost order.** I assumed that the stored cut outlives the slabs. An evicted matrix loses both, and a committed job takes no other cut, so `factor` could not be repeated. The sender now finds the order again, in each of the four ways that a first sender may have sampled A, and compares the digest. Letting the job take a new cut would not depend on the processor, and was not built.
+
 **What failed.** At n = 48,000 the whole client takes 3.4, against 1.3 raw, and 21% of that is the cross approximation of tiles of high rank. I guessed that much of it is spent on tiles that are then split. Stopping at rank 160 and going on to the quarters gained about 5%, which is within the noise, for 0.6% more bytes. At rank 96 it cost 4% more bytes. It was not kept.
