@@ -122,7 +122,10 @@ numeric::Equilibrations Surveys::equilibrate(const Rows& rows, const std::map<In
 
   Equilibrator equilibrator(rows, *found);
   rows.others(differing).for_each_part([&](const Part& part) {
-    equilibrator.add(part, {noted.contains(part.index) ? numeric::Count::out : numeric::Count::in});
+    if (shape.is_coded()) probe("survey.decoded_strip");
+    const auto known = magnitudes_of(shape, part);
+    equilibrator.add(part,
+                     {noted.contains(part.index) ? numeric::Count::out : numeric::Count::in, known.get()});
   });
   return std::move(*found);
 }

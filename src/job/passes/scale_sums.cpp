@@ -30,7 +30,12 @@ Equilibrations sum_scales(Peers& peers, Epoch epoch, Index pass, Index n,
   for (const auto& [worker, parts] : deal) {
     workers.push_back(worker);
     for (const PlacedPart* part : parts) {
-      *requests[worker].add_parts() = part->block;
+      // Whoever reads a strip in other passes, only its home has surveyed it. Any other decodes it twice.
+      const auto home = std::ranges::find_if(part->readers, [&](WorkerId reader) {
+        return matrix::is_strip(part->block.digest()) && deal.contains(reader) &&
+               !part->block.holders().empty() && peers[reader].name() == part->block.holders(0);
+      });
+      *requests[home == part->readers.end() ? worker : *home].add_parts() = part->block;
       for (const WorkerId holder : part->readers) {
         requests[holder].add_held(part->block.index());
         requests[holder].add_marks(matrix::mark_of(part->block.digest()));

@@ -9,9 +9,6 @@
 namespace farsolve::matrix {
 namespace {
 
-// Each of a strip's names follows a byte with its length, so they are never as short as one SHA-256.
-bool lists_names(const Digest& digest) { return digest.size() > store::kDigestSize; }
-
 std::vector<std::string> holders_of_most(std::span<const Part> blocks) {
   std::vector<std::pair<std::string, Index>> counts;
   for (const Part& block : blocks) {
@@ -31,8 +28,11 @@ std::vector<std::string> holders_of_most(std::span<const Part> blocks) {
 
 }  // namespace
 
+// Each of a strip's names follows a byte with its length, so they are never as short as one SHA-256.
+bool is_strip(const Digest& digest) { return digest.size() > store::kDigestSize; }
+
 std::vector<Part> blocks_of(const Part& part) {
-  if (!lists_names(part.digest)) return {part};
+  if (!is_strip(part.digest)) return {part};
   std::vector<Part> blocks;
   for (std::string_view left = part.digest; !left.empty();
        left.remove_prefix(1 + blocks.back().digest.size())) {
@@ -47,7 +47,7 @@ std::vector<Part> blocks_of(const Part& part) {
 
 Part part_of(Index index, std::span<const Part> blocks) {
   Part part{index, {}, holders_of_most(blocks)};
-  if (blocks.size() == 1 && !lists_names(blocks[0].digest)) return part.digest = blocks[0].digest, part;
+  if (blocks.size() == 1 && !is_strip(blocks[0].digest)) return part.digest = blocks[0].digest, part;
   for (const Part& block : blocks) part.digest += char(block.digest.size()) + block.digest;
   return part;
 }

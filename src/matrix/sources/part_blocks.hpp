@@ -8,6 +8,8 @@
 // for each band, and its digest is all their names. So whoever is told of a part can read it.
 namespace farsolve::matrix {
 
+bool is_strip(const Digest& digest);
+
 // Each as a Part, with the index and the name of the block, and the holders of the part. A slab that has not
 // been seen is named by its content alone.
 std::vector<Part> blocks_of(const Part& part);

@@ -54,11 +54,11 @@ class CodedSolve : public testing::TestWithParam<Kind> {
     cluster.at(name, [&](Worker& worker) { return capture([&] { body(worker); }); }).value();
   }
 
-  void put_slab(Worker& w, Index i, int form = 0) {
-    const Buffer bytes = coded->slab(i, form);
-    w.uploads()
-        .put_slab({"job", {n, 1, dtype}, i, sha256(bytes.view()), bytes}, coded->cut_sha256(), coded->sum(i))
-        .value();
+  void put_slab(Worker& w, Index i, const std::string& home) {
+    const Buffer bytes = coded->slab(i);
+    Part slab{"job", {n, 1, dtype}, i, sha256(bytes.view()), bytes};
+    slab.home = home;
+    w.uploads().put_slab(slab, coded->cut_sha256(), coded->sum(i)).value();
   }
 
   // Job "job" sends the matrix, and the others name it. Returns b.
@@ -76,12 +76,12 @@ class CodedSolve : public testing::TestWithParam<Kind> {
     for (Index i = 0; i < n; ++i) {
       for (const Index j : patch.cols) cols.push_back(a[i * n + j]);
     }
+    CutPlan plan;
     on("a1", [&](Worker& w) {
       w.uploads().create(id, submission.shape, submission.matrix_of, {}, {}, {true}).value();
       w.uploads().put_rhs_part({id, submission.shape, 0, sha256(b.view()), b}).value();
       if (id == "job") {
-        w.uploads().put_cut({id, {n, dtype}}, coded->cut_sha256(), coded->cut_bytes()).value();
-        for (Index i = 0; i < coded->cut().slabs(); ++i) put_slab(w, i);
+        plan = w.uploads().put_cut({id, {n, dtype}}, coded->cut_sha256(), coded->cut_bytes()).value();
       }
       for (const Buffer& side : {bytes_of(rows), bytes_of(cols)}) {
         if (side.empty()) continue;
@@ -91,8 +91,13 @@ class CodedSolve : public testing::TestWithParam<Kind> {
             .value();
         submission.patch_parts.push_back(digest);
       }
-      w.uploads().commit(submission).value();
     });
+    for (Index i = 0; id == "job" && i < coded->cut().slabs(); ++i) {
+      const std::string home =
+          only_home.value_or(plan.endpoints[plan.homes[coded->cut().strip_of(i) % plan.homes.size()]].name);
+      on(home, [&](Worker& w) { put_slab(w, i, home); });
+    }
+    on("a1", [&](Worker& w) { w.uploads().commit(submission).value(); });
     return b;
   }
 
@@ -149,6 +154,7 @@ class CodedSolve : public testing::TestWithParam<Kind> {
   std::vector<Complex> a;  // row after row
   std::optional<CodedMatrix> coded;
   pb::JobOptions options;
+  std::optional<std::string> only_home;
   std::mt19937_64 random{1};
   std::uniform_real_distribution<> uniform{-1, 1};
   Cluster cluster{1};
@@ -162,6 +168,13 @@ TEST_P(CodedSolve, GivesXAndServesLoadCasesOfManyColumnsAndTransposedOnes) {
     options.set_transpose(true);
     solve("transposed", 2);
   });
+}
+
+TEST_P(CodedSolve, FindsTheScalesWhereTheStripsArrivedEvenIfTheirTwinsReadThem) {
+  only_home = "c1";
+  cluster.run([&] { solve("job"); });
+  EXPECT_EQ(passes("survey.decoded_strip"), 0);
+  EXPECT_EQ(passes("survey.spared_reading"), GetParam().method == pb::LOW_RANK ? 1 : 0);
 }
 
 TEST_P(CodedSolve, FactorsForATransposedSystem) {
