@@ -30,6 +30,8 @@ constexpr double kLargeShare = 1.0 / 8;
 // Of its workers' memory, what a job's skeleton rounds may count on while the jobs beside it are in other
 // phases.
 constexpr double kMemoryShareInSweep = 2.0 / 3;
+// A matrix that lies on more than so many times the workers that its job gains from was not dealt to a team.
+constexpr std::size_t kMostForTeam = 4;
 
 // Keeps those that pass, unless none does.
 void prefer(std::vector<Reservation>& reservations, const auto& passes) {
@@ -232,8 +234,29 @@ Reservation Reservations::offer(const QueuePlace& place, pb::Method method) cons
   }
   for (Reservation& reservation : reservations) fit_in(reservation);
   Reservation chosen = choose(std::move(reservations));
-  if (method == pb::LOW_RANK && !place.finds_factors()) chosen.ring_holders = ring_holders_for(chosen);
+  if (method != pb::LOW_RANK || place.finds_factors()) return chosen;
+  if (auto team = on_its_team(place); team && team->workers.size() <= kMostForTeam * chosen.workers.size())
+    chosen = std::move(*team);
+  chosen.ring_holders = ring_holders_for(chosen);
   return chosen;
+}
+
+// A low-rank job reads where its matrix lies, so there it meets no other worker's pauses. But it does not
+// wait for its team, and needs room for short waves.
+std::optional<Reservation> Reservations::on_its_team(const QueuePlace& place) const {
+  const pb::Job& job = place.outline;
+  std::vector<Index> workers = numbers_of(job.affinity().team());
+  if (2 * std::ssize(workers) <= job.affinity().team_size() || job.n() <= settings_.one_site_up_to_n ||
+      !job.matrix().kept_at_site().empty())
+    return std::nullopt;
+  Reservation team = reserve(place, pb::LOW_RANK, std::move(workers));
+  const auto holds = [&](Index worker) { return team.memory <= workers_[worker].memory; };
+  if (team.team.sites < 2 || !std::ranges::all_of(team.workers, holds) ||
+      !low_rank::rounds_fit_at_high_ranks(job.n(), job.matrix().dtype(),
+                                          double(team.team.workers) * double(hardware_.memory)))
+    return std::nullopt;
+  fit_in(team);
+  return team.reason.empty() ? std::optional(std::move(team)) : std::nullopt;
 }
 
 // Two rings, each in one site if it can be, of the workers that are in the fewest teams.

@@ -81,6 +81,7 @@ class Reservations {
   Reservation reserve(const control::QueuePlace& place, pb::Method method, std::vector<Index> workers) const;
   Reservation on_all_workers(const control::QueuePlace& place, pb::Method method) const;
   Reservation on_its_allocation(const control::QueuePlace& place, pb::Method method) const;
+  std::optional<Reservation> on_its_team(const control::QueuePlace& place) const;
   std::vector<Index> numbers_of(const google::protobuf::RepeatedPtrField<std::string>& names) const;
   std::vector<std::string> names_of(const std::vector<Index>& workers) const;
   std::vector<Index> ring_holders_for(const Reservation& reservation) const;

@@ -73,12 +73,19 @@ class Store {
   // Silent workers get the whole failure timeout unless the blocks have parity to spare for them.
   Result<std::vector<Holding>> inventory(const std::string& bucket, Redundancy expected = Redundancy::full,
                                          Pin pin = Pin::yes);
-  // The same, without waiting for workers that pause.
-  Glimpse glimpse(const std::string& bucket);
+  // The same, without waiting for workers that pause, and sooner still if the others' holdings `suffice`.
+  using Suffice = std::function<bool(const std::vector<Holding>&)>;
+  Glimpse glimpse(const std::string& bucket, const Suffice& suffice = {});
   // The same, asking only the named workers, and giving each the whole failure timeout to answer.
   Result<std::vector<Holding>> inventory(const std::string& bucket, const std::vector<std::string>& workers);
-  // The same, for when a missed block would be lost: fails unless all `witnesses`, and most live workers,
-  // answer.
+  // Likewise, but it ends once blocks 0 to `count` - 1 are each seen whole. A twin that is silent then is
+  // taken to have what its pair has, and is listed among the holders.
+  std::vector<Holding> locate(const std::string& bucket, const std::vector<std::string>& workers,
+                              Index count);
+  // Of all workers. The silent get the whole failure timeout, unless what the others hold would `suffice`.
+  Glimpse inventory_until(const std::string& bucket, const Suffice& suffice);
+  // As inventory(), for when a missed block would be lost: fails unless all `witnesses`, and most live
+  // workers, answer.
   Result<std::vector<Holding>> quorum_inventory(const std::string& bucket,
                                                 const std::vector<std::string>& witnesses,
                                                 Pin pin = Pin::yes);

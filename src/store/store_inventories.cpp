@@ -4,6 +4,7 @@
 
 #include "core/probe.hpp"
 #include "store/coding/block_name.hpp"
+#include "store/coding/pairs.hpp"
 #include "store/store_parts.hpp"
 
 namespace farsolve::store {
@@ -17,7 +18,7 @@ std::vector<Holding> readable_in(const Inventory& found) {
     if (!health.is_readable()) continue;
     result.push_back({id, health.holders(), health.is_protected(*found.cluster_map), health.wan_bytes(),
                       std::max<Index>(0, health.tolerance()), health.block_size(),
-                      health.has_its_copies(*found.cluster_map)});
+                      health.has_its_copies(*found.cluster_map), health.outlives_faults(*found.cluster_map)});
   }
   return result;
 }
@@ -26,6 +27,13 @@ std::vector<Holding> holdings(const Inventory& found) {
   std::vector<Holding> result;
   offload(Lane::io, [&] { result = readable_in(found); });
   return result;
+}
+
+Glimpse look_until(Peers& peers, const std::string& bucket, Peers::Wait wait, const Store::Suffice& suffice) {
+  InventoryOptions options{.wait = wait, .pin = true};
+  if (suffice) options.suffices = [&](const Inventory& so_far) { return suffice(holdings(so_far)); };
+  const Inventory found = take_inventory(peers, bucket, options);
+  return {holdings(found), std::ssize(found.cluster_map->live()) - std::ssize(found.answered)};
 }
 
 // A majority alone can miss a block: some of it may have lost their disks, or been down at the put.
@@ -76,9 +84,8 @@ std::vector<BlockId> with_stand_ins(std::vector<BlockId> blocks, const Inventory
 
 }  // namespace
 
-Glimpse Store::glimpse(const std::string& bucket) {
-  const Inventory found = take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::briefly, .pin = true});
-  return {holdings(found), std::ssize(found.cluster_map->live()) - std::ssize(found.answered)};
+Glimpse Store::glimpse(const std::string& bucket, const Suffice& suffice) {
+  return look_until(parts_->peers, bucket, Peers::Wait::briefly, suffice);
 }
 
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket, Redundancy expected, Pin pin) {
@@ -98,6 +105,41 @@ Result<std::vector<Holding>> Store::inventory(const std::string& bucket,
                                               const std::vector<std::string>& workers) {
   return holdings(take_inventory(
       parts_->peers, bucket, {.workers = workers, .wait = Peers::Wait::for_failure_timeout, .pin = true}));
+}
+
+std::vector<Holding> Store::locate(const std::string& bucket, const std::vector<std::string>& workers,
+                                   Index count) {
+  bool has_all = false;
+  const auto suffices = [&](const Inventory& found) {
+    Index next = 0;
+    for (const auto& [id, health] : found.block_health) next += id.index == next && !health.holders().empty();
+    return has_all = next >= count;
+  };
+  const Inventory found = take_inventory(
+      parts_->peers, bucket,
+      {.workers = workers, .wait = Peers::Wait::for_failure_timeout, .pin = true, .suffices = suffices});
+  std::vector<Holding> located = holdings(found);
+  if (!has_all) return located;
+  const std::vector<Member>& all = found.cluster_map->workers();
+  const Pairs pairs(bucket, all);
+  std::map<std::string, std::string> silent_twins;
+  for (Index worker = 0; worker < std::ssize(all); ++worker) {
+    const Index twin = pairs.twin_of(worker);
+    if (twin >= 0 && pairs.twin_of(twin) == worker && !found.answered.contains(all[twin].name) &&
+        std::ranges::count(workers, all[twin].name) > 0)
+      silent_twins[all[worker].name] = all[twin].name;
+  }
+  for (Holding& holding : located) {
+    std::vector<std::string>& holders = holding.holders;
+    if (holders.size() != 1 || !silent_twins.contains(holders.front())) continue;
+    const bool has_home = found.block_health.at(holding.id).has_home();
+    holders.insert(has_home ? holders.end() : holders.begin(), silent_twins.at(holders.front()));
+  }
+  return located;
+}
+
+Glimpse Store::inventory_until(const std::string& bucket, const Suffice& suffice) {
+  return look_until(parts_->peers, bucket, Peers::Wait::for_failure_timeout, suffice);
 }
 
 Result<std::vector<Holding>> Store::quorum_inventory(const std::string& bucket,
@@ -147,10 +189,14 @@ Result<std::vector<Holding>> Store::protect_blocks(const std::string& bucket,
   Bytes uncounted = 0;
   Bytes& sent = wan_bytes ? *wan_bytes : uncounted;
   Status repaired;
+  const auto has_all = [&](const Inventory& found) {
+    const auto wanting = unprotected(found, blocks, redundancy);
+    return wanting && wanting->empty();
+  };
   // Second copies come in a round of their own, which does not count.
   for (int round = 0, copy_rounds = 0; round < kProtectRounds;) {
-    const Inventory found =
-        take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
+    const Inventory found = take_inventory(
+        parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true, .suffices = has_all});
     const auto wanting = unprotected(found, with_stand_ins(blocks, found), redundancy);
     if (!wanting) return wanting.error();
     if (wanting->empty()) return holdings(found);

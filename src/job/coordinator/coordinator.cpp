@@ -12,6 +12,7 @@
 #include "job/coordinator/earlier_factors.hpp"
 #include "job/coordinator/epoch/model_referee.hpp"
 #include "job/coordinator/epoch/result.hpp"
+#include "job/coordinator/haste.hpp"
 #include "job/coordinator/low_rank/analyse.hpp"
 #include "job/coordinator/low_rank/run.hpp"
 #include "job/coordinator/record/lost_parts.hpp"
@@ -62,7 +63,7 @@ class Coordinator {
                 [&] { referee_.watch(job_journal.job()); }});
       if (status && job_journal.job().state() != pb::RUNNING) return;
       if (status) continue;
-      may_go_alone_ = false;
+      may_go_alone_ = may_hurry_ = false;
 
       JobLog{job_id_, job_journal.epoch()}.warn("The epoch ended: {}", status.error().message);
       if (!carried_.fault) carried_.fault = {status.error().message, now(), {}};
@@ -136,8 +137,14 @@ class Coordinator {
     if (!follow(referee_.rule(job), job_journal)) return;
     if (const Status valid = learn_scales(job); !valid)
       return end(job_journal, pb::FAILED, valid.error().message);
-    if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal);
+    const auto may_hurry = [&] {
+      return may_hurry_ && !carried_.fault && may_begin_in_haste(job_journal, services_.settings);
+    };
+    carried_.exclusions.only = may_hurry() ? team_of(job) : std::set<std::string>();
+    if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal, may_hurry());
     if (job.state() != pb::RUNNING) return;
+    const bool in_haste = may_hurry();
+    if (!in_haste) carried_.exclusions.only.clear();
 
     if (!job_journal.has_attempt() && !next_attempt(job))
       return end(job_journal, pb::FAILED, scheduler::exhausted_reason(job));
@@ -148,7 +155,7 @@ class Coordinator {
     Seconds roll_call{};
     Result<pb::PatchHolders> patch_holders = pb::PatchHolders();
     const auto find_parts = [&] {
-      parts = capture([&] { return locate_blocks(services_, job, carried_.exclusions); });
+      parts = capture([&] { return locate_blocks(services_, job, carried_.exclusions, in_haste); });
     };
     const auto locate = [&] {
       if (!job.matrix().has_patched()) return find_parts();
@@ -156,15 +163,27 @@ class Coordinator {
         patch_holders = capture([&] { return matrix::locate_patches(services_.store, patched); });
       });
     };
-    const Status formed = capture([&] {
-      side_by_side([&] { responders.emplace(form(job_journal)), roll_call = now() - began; }, locate);
-    });
+    const auto look_ahead = [&] {
+      if (in_haste && job_journal.has_attempt())
+        side_by_side([&] { job_journal.write_what_was_kept_back(); }, [&] { fetch_small_rhs(job); });
+    };
+    const auto call_roll = [&] {
+      responders.emplace(form(job_journal, in_haste)), roll_call = now() - began;
+    };
+    const Status formed =
+        capture([&] { side_by_side(call_roll, [&] { side_by_side(locate, look_ahead); }); });
     if (const auto blame =
             carried_.exclusions.crashes.blame(services_.directory.workers(), job.first_epoch()))
       return blame->is_certain ? end(job_journal, pb::FAILED, blame->cause) : set_aside(job, blame->cause);
     formed.value();
     const Instant located = now();
     WorkerGroup& worker_group = *responders;
+    const bool has_guessed = !carried_.exclusions.only.empty() || worker_group.has_late_members();
+    const auto is_unheld = [](const wire::StoredBlock& part) {
+      return !part.digest().empty() && part.holders().empty();
+    };
+    if (!carried_.exclusions.only.empty() && std::ranges::any_of(parts.value(), is_unheld))
+      return give_up_haste();
     if (await_lost_parts(services_, job_journal, worker_group, carried_.exclusions, parts.value()) !=
         Wait::over)
       return;
@@ -172,6 +191,7 @@ class Coordinator {
     const Input input(services_, job, std::move(parts).value(), worker_group, patch_holders.value());
     std::optional<pb::Attempt> fresh;
     if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);
+    if (fresh && fresh->method() == pb::DENSE && has_guessed) return give_up_haste();
     if (now() - carried_.epoch_began > kSlowStart) {
       JobLog{job_id_, job_journal.epoch()}.info(
           "The roll call took {:.2f} s, finding the parts beside it {:.2f} s, and choosing the method {:.2f} "
@@ -186,6 +206,7 @@ class Coordinator {
       return put_parity_first(job);
     if (!reserve_for((fresh ? *fresh : job_journal.attempt()).method(), job_journal)) return;
     worker_group.confine_to({job.allocation().begin(), job.allocation().end()});
+    if (!fresh) spare_late_members(worker_group);
     if (fresh) fresh->set_rounding(commonest_rounding(worker_group));
     const bool lacked_room = epochs_without_room_ >= kTriesForRoom;
     if (!fresh && should_change_rounding(worker_group, job, services_.settings, lacked_room)) {
@@ -217,6 +238,14 @@ class Coordinator {
     if (control::may_share_passes(job)) end_turn();
     publish(job_journal, *carried_.rhs, end_turn);
   }
+
+  // A load case does nothing else before it needs b.
+  void fetch_small_rhs(const pb::Job& job) {
+    if (carried_.rhs || job.rhs().size() > store::kBlobBlockSize) return;
+    if (!capture([&] { carried_.rhs.emplace(services_, job).load(); })) carried_.rhs.reset();
+  }
+
+  void give_up_haste() { probe("solve.gave_up_haste"), may_hurry_ = false; }
 
   // Returns whether the job goes on.
   bool follow(const ModelReferee::Ruling& ruling, JobJournal& job_journal) {
@@ -332,10 +361,11 @@ class Coordinator {
         services_.jobs.update_in_epoch(job.id(), job.epoch(), control::if_same_input(job, step_back)).value();
   }
 
-  WorkerGroup form(JobJournal& job_journal) {
+  WorkerGroup form(JobJournal& job_journal, bool in_haste) {
     const Instant began = now();
     WorkerGroup worker_group =
-        WorkerGroup::form(services_, fence_for(job_journal), carried_.exclusions, carried_.adaptive_timeout);
+        WorkerGroup::form(services_, fence_for(job_journal), carried_.exclusions, carried_.adaptive_timeout,
+                          in_haste ? when_answers_suffice(job_journal) : AnswersSuffice());
     // An epoch that ended to move tiles may have hidden a fault that was about to be noticed.
     for (const std::string& name : last_group_) {
       if (job_journal.has_attempt() && !carried_.fault && !worker_group.find(name))
@@ -349,7 +379,9 @@ class Coordinator {
   // Nobody joins a running epoch, so a few workers would replay the others' tiles and then do all the work.
   // If most are out of reach, the cut is more likely around the coordinator: it heals, or another takes over.
   void refuse_minority(const WorkerGroup& worker_group) {
-    const Index live = std::ranges::count(services_.directory.workers(), true, &Member::live);
+    const std::set<std::string>& team = carried_.exclusions.only;
+    const Index live = team.empty() ? std::ranges::count(services_.directory.workers(), true, &Member::live)
+                                    : std::ssize(team);
     if (carried_.exclusions.all_others || 2 * worker_group.size() >= live) return isolated_since_.reset();
     probe("solve.refused_minority_group");
     if (!isolated_since_) isolated_since_ = now();
@@ -359,12 +391,17 @@ class Coordinator {
   }
 
   // Reuse is a recovery in which most tiles turn out to be finished.
-  void adopt_earlier_factors(JobJournal& job_journal) {
-    for (const auto& found :
-         find_earlier_factors(services_, job_journal.job(), carried_, scales_checksum())) {
+  void adopt_earlier_factors(JobJournal& job_journal, bool in_haste) {
+    std::vector<wire::FoundFactors> all;
+    side_by_side(
+        [&] { all = find_earlier_factors(services_, job_journal.job(), carried_, scales_checksum()); },
+        [&] {
+          if (in_haste) job_journal.running_jobs();  // the roll call will recall them
+        });
+    for (const wire::FoundFactors& found : all) {
       if (found.attempt().method() == pb::DENSE && job_journal.job().reserved_for() == pb::LOW_RANK)
         return void(reserve_for(pb::DENSE, job_journal));
-      if (adopt_factors(job_journal, found)) return probe("solve.reused_factors");
+      if (adopt_factors(job_journal, found, in_haste)) return probe("solve.reused_factors");
     }
   }
 
@@ -452,6 +489,7 @@ class Coordinator {
   Index epochs_without_room_ = 0;  // in a row
   std::shared_ptr<MatrixTurns::Ticket> turn_;
   bool may_go_alone_ = false;  // from its start until the first fault
+  bool may_hurry_ = true;      // likewise, or until a guess has failed
   bool begun_ = false;
 };
 

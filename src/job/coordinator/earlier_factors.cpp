@@ -8,17 +8,18 @@
 namespace farsolve::job {
 namespace {
 
-constexpr Seconds kTimeToFindFactors{0.25}, kFindFactorsTimeout{2.5};
+constexpr Seconds kTimeToFindFactors{0.1}, kFindFactorsTimeout{2.5};
 
 using Found = std::map<std::uint64_t, wire::FoundFactors>;  // by their ids
 
 Found ask_workers(const Services& services, const pb::Job& job, std::span<const pb::Ancestor> ancestors,
-                  bool alone) {
+                  const Exclusions& exclusions) {
   wire::FindFactors request;
   request.set_matrix(matrix_key(job));
   for (const pb::Ancestor& ancestor : ancestors) request.add_ancestors(matrix_key(job, ancestor.identity()));
   Found found;
-  const auto workers = workers_to_ask(services.directory, {.all_others = alone});
+  const auto workers =
+      workers_to_ask(services.directory, {.all_others = exclusions.all_others, .only = exclusions.only});
   const auto ask = [&](Index i) {
     const auto reply =
         services.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsTimeout);
@@ -89,8 +90,10 @@ std::vector<wire::FoundFactors> find_earlier_factors(const Services& services, c
   const Bytes memory = services.directory.self().memory;
   const std::vector<pb::Ancestor> ancestors = ancestors_worth_asking_for(job, memory);
   Found found;
-  side_by_side([&] { found = ask_workers(services, job, ancestors, carried.exclusions.all_others); },
+  side_by_side([&] { found = ask_workers(services, job, ancestors, carried.exclusions); },
                [&] { carried.read_owner(services, job); });
+  if (found.empty() && !std::exchange(carried.exclusions.only, {}).empty())
+    found = ask_workers(services, job, ancestors, carried.exclusions);
   add_saved_factors(carried.owner, found);
   std::vector<wire::FoundFactors> all = nearest_first(found, job, ancestors, memory);
   for (wire::FoundFactors& factors : all) {
@@ -103,7 +106,11 @@ std::vector<wire::FoundFactors> find_earlier_factors(const Services& services, c
   return all;
 }
 
-bool adopt_factors(JobJournal& job_journal, const wire::FoundFactors& found) {
+bool adopt_factors(JobJournal& job_journal, const wire::FoundFactors& found, bool in_haste) {
+  // It is written beside the roll call.
+  if (in_haste && found.attempt().method() == pb::LOW_RANK && found.steps() > 0 &&
+      found.tiles() >= found.steps())
+    job_journal.keep_log_back();
   return (found.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt)(job_journal, found);
 }
 

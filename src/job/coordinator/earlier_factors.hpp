@@ -10,7 +10,7 @@ namespace farsolve::job {
 std::vector<wire::FoundFactors> find_earlier_factors(const Services& services, const pb::Job& job,
                                                      Carried& carried, std::uint64_t scales);
 // Starts an attempt with them, if enough are left.
-bool adopt_factors(JobJournal& job_journal, const wire::FoundFactors& found);
+bool adopt_factors(JobJournal& job_journal, const wire::FoundFactors& found, bool in_haste = false);
 
 // See wire::Fence.
 std::uint64_t place_of(const pb::Job& job);

@@ -4,7 +4,6 @@
 
 #include "core/probe.hpp"
 #include "core/validation.hpp"
-#include "job/group/fencing.hpp"
 #include "job/group/link_check.hpp"
 
 namespace farsolve::job {
@@ -52,6 +51,23 @@ void leave_out_restarting(const std::vector<Member>& asked, Answers& answers, Ex
   }
 }
 
+// Of a worker that has not answered.
+std::optional<wire::SurvivingState> presumed_from(const Answers& answers) {
+  const auto first = std::ranges::find_if(answers, [](const auto& answer) { return answer.has_value(); });
+  if (first == answers.end()) return std::nullopt;
+  wire::SurvivingState presumed;
+  presumed.set_rounding((*first)->rounding());
+  presumed.set_paused_share((*first)->paused_share());
+  return presumed;
+}
+
+bool round_alike(const Answers& answers) {
+  const auto usual = presumed_from(answers);
+  return usual && std::ranges::all_of(answers, [&](const auto& answer) {
+           return !answer || answer->rounding() == usual->rounding();
+         });
+}
+
 }  // namespace
 
 std::vector<Member> workers_to_ask(const Directory& directory, const Exclusions& exclusions) {
@@ -59,21 +75,31 @@ std::vector<Member> workers_to_ask(const Directory& directory, const Exclusions&
   std::erase_if(asked, [&](const Member& worker) {
     const auto absent = exclusions.absent.find(worker.name);
     const bool is_excluded = absent != exclusions.absent.end() && absent->second > now();
-    return worker.name != directory.self().name && (!worker.live || is_excluded || exclusions.all_others);
+    const bool is_needless =
+        exclusions.all_others || (!exclusions.only.empty() && !exclusions.only.contains(worker.name));
+    return worker.name != directory.self().name && (!worker.live || is_excluded || is_needless);
   });
   return asked;
 }
 
 WorkerGroup WorkerGroup::form(const Services& services, const wire::Fence& fence, Exclusions& exclusions,
-                              AdaptiveTimeout& adaptive_timeout) {
+                              AdaptiveTimeout& adaptive_timeout, const AnswersSuffice& suffice) {
   for (auto* workers : {&exclusions.absent, &exclusions.crowded})
     std::erase_if(*workers, [](const auto& entry) { return entry.second <= now(); });
   std::vector<Member> asked = sparing_voters(workers_to_ask(services.directory, exclusions));
-  Answers answers = fence_workers(services, fence, asked, adaptive_timeout.for_contact(std::ssize(asked)));
+  const auto roll_call =
+      std::make_shared<RollCall>(services, fence, asked, adaptive_timeout.for_contact(std::ssize(asked)));
+  const auto are_enough = [&](const Answers& answers) { return round_alike(answers) && suffice(answers); };
+  Answers answers = roll_call->take(suffice ? are_enough : AnswersSuffice());
+  const std::optional<wire::SurvivingState> usual = presumed_from(answers);
   for (Index i = 0; i < std::ssize(asked); ++i) {
     if (answers[i]) exclusions.crashes.note(fence, asked[i].name, *answers[i]);
   }
   leave_out_restarting(asked, answers, exclusions);
+  bool has_late_members = false;
+  for (Index i = 0; i < std::ssize(asked); ++i) {
+    if (roll_call->was_late(asked[i].name)) answers[i] = usual, has_late_members = true;
+  }
   excuse_draining(services.directory, asked, answers);
 
   std::vector<Member> members;
@@ -84,7 +110,22 @@ WorkerGroup WorkerGroup::form(const Services& services, const wire::Fence& fence
     members.push_back(std::move(asked[i]));
     surviving.push_back(std::move(*answers[i]));
   }
-  return {services, fence.epoch(), exclusions, adaptive_timeout, std::move(members), std::move(surviving)};
+  WorkerGroup worker_group(services, fence.epoch(), exclusions, adaptive_timeout, std::move(members),
+                           std::move(surviving));
+  if (has_late_members) worker_group.roll_call_ = roll_call;
+  return worker_group;
+}
+
+void WorkerGroup::await_answer_of(WorkerId worker) {
+  if (!was_late(worker)) return;
+  if (roll_call_->awaits(members_[worker].name)) peers_.probe_silent(worker);
+  const auto hear = [&] {
+    const wire::SurvivingState& answer = roll_call_->await_answer_of(members_[worker].name);
+    if (answer.rounding() != surviving_[worker].rounding())
+      throw Failure(error(Code::unavailable, "{} was late, and rounds otherwise", members_[worker].name));
+    surviving_[worker] = answer;
+  };
+  race({hear, [&] { peers_.await_loss_among(std::array{worker}); }}).value();
 }
 
 WorkerGroup WorkerGroup::without_broken_links() {
@@ -139,7 +180,7 @@ void WorkerGroup::release_bystanders(const std::set<WorkerId>& readers) {
     const bool has_part = worker_slots[worker].threads > 0 || !surviving_[worker].tiles().empty() ||
                           !held.panels().empty() || !held.columns().empty() ||
                           !held.group_factors().empty() || !held.patches().empty() ||
-                          readers.contains(worker);
+                          readers.contains(worker) || was_late(worker);
     if (has_part || worker == peers_.self()) continue;
     probe("solve.released_bystander");
     members_.erase(members_.begin() + worker);

@@ -9,6 +9,7 @@
 
 #include "job/group/adaptive_timeout.hpp"
 #include "job/group/crash_tally.hpp"
+#include "job/group/fencing.hpp"
 #include "job/protocol/peers.hpp"
 #include "job/protocol/services.hpp"
 
@@ -26,6 +27,7 @@ struct Fault {
 // Workers that the next epochs do not count on, and until when.
 struct Exclusions {
   bool all_others = false;                      // the coordinator needs no worker but its own
+  std::set<std::string> only = {};              // if there are any, the job needs no others
   std::map<std::string, Instant> absent = {};   // left out without asking
   std::map<std::string, Instant> crowded = {};  // they keep their tiles, and get no more
   std::set<std::string> recalled = {};          // that were let in again once, for parts that only they hold
@@ -48,9 +50,15 @@ struct PollCallbacks {
 // The workers of one epoch, as its coordinator sees them.
 class WorkerGroup {
  public:
-  // Fences the workers that seem live. Those that answer in time form the group.
+  // Fences the workers that seem live. Those that answer in time form the group. So do the late ones, if the
+  // others' answers `suffice`: each is taken to hold nothing, and to round as most do.
   static WorkerGroup form(const Services& services, const wire::Fence& fence, Exclusions& exclusions,
-                          AdaptiveTimeout& adaptive_timeout);
+                          AdaptiveTimeout& adaptive_timeout, const AnswersSuffice& suffice = {});
+  bool was_late(WorkerId worker) const { return roll_call_ && roll_call_->was_late(members_[worker].name); }
+  bool has_late_members() const { return roll_call_ != nullptr; }
+  // Returns once it has been fenced, or is lost. surviving() then has its answer. Throws Failure if that
+  // rounds otherwise than it was taken to.
+  void await_answer_of(WorkerId worker);
   // After a fault. Excludes those that other workers cannot reach, and returns the group of the rest.
   WorkerGroup without_broken_links();
   // The others only read the input and keep the tiles that they have, unless too few of the allocation's
@@ -114,6 +122,7 @@ class WorkerGroup {
   AdaptiveTimeout& adaptive_timeout_;
   std::vector<Member> members_;
   std::vector<wire::SurvivingState> surviving_;
+  std::shared_ptr<RollCall> roll_call_;  // if some were late
   std::vector<bool> prepared_;
   std::set<std::string> barred_;
   std::set<WorkerId> lost_;

@@ -19,6 +19,9 @@ using numeric::View;
 
 // When a pass fails, the coordinator gets this long to give up the worker that is to blame.
 constexpr Seconds kTimeToGiveUp{1};
+// See sum_over_rows().
+constexpr Seconds kSilent{0.1}, kLongestRestarting{0.7};
+constexpr Bytes kReadInAPause = 2 * kGiB;
 // Of the median pace. With fewer readers, the others would have too much to read from their disks.
 constexpr double kSlowPace = 0.7;
 constexpr Index kFewestToRelieveSome = 48;
@@ -187,29 +190,60 @@ void DistributedMatrix::check_all_read(const wire::InputRead& read) const {
            "every part is read once");
 }
 
-// The sums are added up on their way, so a pass that loses a worker begins again without it.
-void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& run) {
+DistributedMatrix::Deal DistributedMatrix::deal_without(const std::set<WorkerId>& silent) const {
+  const auto is_left = [&](WorkerId worker) { return !peers_.is_lost(worker) && !silent.contains(worker); };
+  Deal deal;
+  for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
+    if (is_left(worker)) deal[worker];
+  }
+  for (const PlacedPart& part : parts_) {
+    const auto reader = std::ranges::find_if(part.readers, is_left);
+    // Any worker can get the part from the store, once it has been sent again or from its parity.
+    const auto stand_in = [&] {
+      return std::next(deal.begin(), part.block.index() % std::ssize(deal))->first;
+    };
+    deal[reader == part.readers.end() ? stand_in() : *reader].push_back(&part);
+  }
+  return deal;
+}
+
+// Those whose parts all have another reader.
+std::set<WorkerId> DistributedMatrix::dispensable_among_silent() const {
+  std::set<WorkerId> silent;
+  for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
+    if (!peers_.is_lost(worker) && peers_.silence(worker) > kSilent) silent.insert(worker);
+  }
+  const auto is_away = [&](WorkerId worker) { return peers_.is_lost(worker) || silent.contains(worker); };
+  for (const PlacedPart& part : parts_) {
+    if (!std::ranges::all_of(part.readers, is_away)) continue;
+    for (const WorkerId reader : part.readers) silent.erase(reader);
+  }
+  return silent;
+}
+
+// The sums are added up on their way, so a pass that loses a worker begins again without it. So does one
+// that `may_pass_silent` workers by, early on, unless a twin would take longer than a pause does.
+void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& run, bool may_pass_silent) {
+  may_pass_silent &= shape_.n * shape_.n * entry_bytes(shape_.dtype) <= kReadInAPause * peers_.size();
+  const Instant last_restart = now() + kLongestRestarting;
   for (bool done = false; !done;) {
-    const auto is_left = [this](WorkerId worker) { return !peers_.is_lost(worker); };
-    Deal deal;
-    for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
-      if (is_left(worker)) deal[worker];
-    }
-    for (const PlacedPart& part : parts_) {
-      const auto reader = std::ranges::find_if(part.readers, is_left);
-      // Any worker can get the part from the store, once it has been sent again or from its parity.
-      const auto stand_in = [&] {
-        return std::next(deal.begin(), part.block.index() % std::ssize(deal))->first;
-      };
-      deal[reader == part.readers.end() ? stand_in() : *reader].push_back(&part);
-    }
+    const std::set<WorkerId> silent = may_pass_silent ? dispensable_among_silent() : std::set<WorkerId>();
+    const Deal deal = deal_without(silent);
     const auto add_up = [&] {
       const Status status = capture([&] { run(deal); });
       if (!status) sleep_for(kTimeToGiveUp);
       status.value();
       done = true;
     };
-    race({add_up, [&] { peers_.await_loss_among(std::views::keys(deal)); }}).value();
+    const auto await_silence = [&] {
+      for (sleep_for(kSilent); may_pass_silent && now() < last_restart; sleep_for(kSilent / 2)) {
+        if (!std::ranges::includes(silent, dispensable_among_silent()))
+          return probe("solve.summed_without_silent");
+        for (const WorkerId worker : std::views::keys(deal)) peers_.probe(worker, 2 * kSilent);
+      }
+      Signal().wait([] { return false; });
+    };
+    race({add_up, [&] { peers_.await_loss_among(std::views::keys(deal)); }, await_silence}).value();
     if (!done) probe("solve.repeated_adjoint_pass");
   }
 }
@@ -224,7 +258,7 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
     shared = concatenate(std::array{by_positions(y, shape_.rows).buffer(), encode(scaling)});
   });
   numeric::Products<E> sums;
-  sum_over_rows([&](const Deal& deal) {
+  const auto add_up = [&](const Deal& deal) {
     std::vector<WorkerId> readers;
     for (const auto& [worker, parts] : deal) {
       if (!parts.empty() || worker == peers_.self()) readers.push_back(worker);
@@ -241,7 +275,8 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
     };
     side_by_side([&] { for_each_index(std::ssize(readers), std::ssize(readers), read).value(); },
                  [&] { sums = gather_sums<E>(peers_, stream_, tree.pass(), readers, y, summation); });
-  });
+  };
+  sum_over_rows(add_up, /*may_pass_silent=*/true);
   if (!shape_.is_coded()) return sums;
   const auto placed = numeric::Products<E>::zeros(y.rows, y.cols, summation);
   offload(Lane::io, [&] { place_rows(sums, placed, shape_.cols.members()); });
@@ -268,7 +303,8 @@ numeric::Equilibrations DistributedMatrix::equilibrate() {
   const Buffer encoded = survey("equilibrate", {}, [&] {
     numeric::Equilibrations both(0);
     sum_over_rows(
-        [&](const Deal& deal) { both = sum_scales(peers_, stream_.epoch, ++passes_, shape_.n, deal); });
+        [&](const Deal& deal) { both = sum_scales(peers_, stream_.epoch, ++passes_, shape_.n, deal); },
+        /*may_pass_silent=*/true);
     return both.encode(0, shape_.n);
   });
   return numeric::Equilibrations::decode(shape_.n, encoded);

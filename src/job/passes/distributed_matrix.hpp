@@ -74,7 +74,9 @@ class DistributedMatrix {
   Buffer survey(std::string_view call, const Buffer& argument, const std::function<Buffer()>& ask);
   std::vector<WorkerId> main_readers() const;
   void share_out(const std::map<Index, WorkerId>& taken_over);
-  void sum_over_rows(const std::function<void(const Deal&)>& run);
+  Deal deal_without(const std::set<WorkerId>& silent) const;
+  std::set<WorkerId> dispensable_among_silent() const;
+  void sum_over_rows(const std::function<void(const Deal&)>& run, bool may_pass_silent = false);
   void check_all_read(const wire::InputRead& read) const;
 
   Peers& peers_;

@@ -21,6 +21,11 @@ constexpr Lateness kInCompany[]{{2, 2, Seconds(0.5)}, {8, 1.25, Seconds(0.2)}, {
 // Few, since the late reader may answer at any moment. But a company asks for all at once, so that one
 // read serves many of its members.
 constexpr Index kPartsPerSubstitute = 2, kTurnsOfSubstitutes = 4, kPartsPerLastOne = 64;
+// Off. It asks a reader's twin at the start, and not once the reader is late. That doubles the reading, and
+// gained nothing under pauses (journal/3791). Turn it on where passes take no time and round trips are long.
+constexpr bool kAsksTwinsAtOnce = false;
+// A reader that was late, and has not answered a ping since, is still paused. Its twin is asked first.
+constexpr Seconds kSilent{0.1};
 // Of a late reader's parts, so many for each that is open, and it is asked for those again.
 constexpr Index kPartsPerAskedAgain = 4;
 // Beyond twice the time of half of the parts.
@@ -31,7 +36,11 @@ class HedgedPass {
   HedgedPass(Peers& peers, std::span<const PlacedPart> parts, const wire::ReadParts& common,
              const BroadcastTree& tree, const TakeResults& take)
       : peers_(peers), parts_(parts), common_(common), tree_(tree), take_(take) {
-    for (Index part = 0; part < std::ssize(parts); ++part) open_[part].unasked = parts[part].readers;
+    for (Index part = 0; part < std::ssize(parts); ++part) {
+      std::vector<WorkerId>& readers = open_[part].unasked = parts[part].readers;
+      std::ranges::stable_partition(readers,
+                                    [&](WorkerId worker) { return peers.silence(worker) < kSilent; });
+    }
   }
 
   void run() {
@@ -39,10 +48,18 @@ class HedgedPass {
     Deal first = deal(false);
     for (const auto& [worker, parts] : first) {
       first_dealt_[worker] = std::ssize(parts);
-      for (const Index part : parts) open_[part].first_reader = worker;
+      std::map<WorkerId, Index> shared;
+      for (const Index part : parts) {
+        open_[part].first_reader = worker;
+        for (const WorkerId other : open_[part].unasked) ++shared[other];
+      }
+      for (const auto& [other, count] : shared) {
+        if (2 * count > std::ssize(parts)) twins_.emplace(worker, other);
+      }
     }
     first.try_emplace(peers_.self());  // it is the root of the tree
     ask(first, true);
+    if (kAsksTwinsAtOnce) ask(deal(true));
 
     std::optional<Seconds> for_half;
     for (std::optional<Instant> late_at;; news_ = false) {
@@ -58,6 +75,9 @@ class HedgedPass {
       }
       // To look at every open part after every answer would take a good part of a large pass.
       const bool late = late_at && now() >= *late_at;
+      for (WorkerId worker = 0; late && worker < peers_.size(); ++worker) {
+        if (calls_to_[worker] > 0 && !is_out(worker)) peers_.probe(worker, kSilent);
+      }
       if (late || !last_failure_.empty()) ask(deal(late));
     }
   }
@@ -117,10 +137,12 @@ class HedgedPass {
   }
 
   // To workers that are free: the parts that nobody is working on and, if it is `late`, a few of the others.
+  // But a twin takes all, since nobody would share them with it.
   // The last ones lie with two late readers. Either gives those few sooner than all of its own.
   Deal deal(bool late) {
-    const Index most_calls = late && std::ssize(open_) * kPartsPerLastOne <= std::ssize(parts_) ? 2 : 1;
-    if (most_calls > 1) turn_back_to_first_readers();
+    const bool are_last = late && std::ssize(open_) * kPartsPerLastOne <= std::ssize(parts_);
+    const Index most_calls = are_last || (late && kAsksTwinsAtOnce) ? 2 : 1;
+    if (are_last) turn_back_to_first_readers();
     const Index most_parts =
         std::max(kPartsPerSubstitute, std::ssize(open_) / (kTurnsOfSubstitutes * peers_.size()));
     Deal dealt;
@@ -130,7 +152,8 @@ class HedgedPass {
       if (part.calls == 0 && part.unasked.empty()) part.unasked = {stand_in_for(number, part)};
       const auto reader = std::ranges::find_if(part.unasked, [&, calls = part.calls](WorkerId worker) {
         return calls_to_[worker] < most_calls &&
-               (calls == 0 || common_.has_company() || !dealt.contains(worker) ||
+               (calls == 0 || common_.has_company() ||
+                twins_.contains({part.first_reader.value_or(worker), worker}) || !dealt.contains(worker) ||
                 std::ssize(dealt[worker]) < most_parts);
       });
       if (reader == part.unasked.end()) continue;
@@ -187,6 +210,7 @@ class HedgedPass {
   std::map<Index, OpenPart> open_;
   std::vector<Index> calls_to_ = std::vector<Index>(peers_.size());  // under way
   std::vector<Index> first_dealt_ = std::vector<Index>(peers_.size());
+  std::set<std::pair<WorkerId, WorkerId>> twins_;  // a reader, and one that has most of its parts
   std::vector<bool> failed_ = std::vector<bool>(peers_.size());
   WorkerId last_reader_ = 0;
   std::string last_failure_;

@@ -38,7 +38,7 @@ std::vector<lu::SiteId> sites_of_groups(const lu::Layout& layout, const lu::Plac
 }  // namespace
 
 std::vector<wire::StoredBlock> locate_blocks(const Services& services, const pb::Job& job,
-                                             const Exclusions& exclusions) {
+                                             const Exclusions& exclusions, bool in_haste) {
   std::vector<std::string> asked;
   for (const Member& worker : workers_to_ask(services.directory, exclusions)) asked.push_back(worker.name);
   std::vector<wire::StoredBlock> parts;
@@ -49,7 +49,7 @@ std::vector<wire::StoredBlock> locate_blocks(const Services& services, const pb:
     return parts;
   }
   for (const matrix::Part& block :
-       matrix::locate_stored(services.store, job.matrix(), root_order(job), asked))
+       matrix::locate_stored(services.store, job.matrix(), root_order(job), asked, in_haste))
     parts.push_back(encode(block));
   return parts;
 }
@@ -163,7 +163,14 @@ std::vector<matrix::Part> Input::sample(Index count, double place) const {
     ++first;
   if (first == last_first) first = wanted;
   std::vector<matrix::Part> parts;
-  for (const wire::StoredBlock& part : std::span(parts_).subspan(first, count)) parts.push_back(decode(part));
+  for (const wire::StoredBlock& part : std::span(parts_).subspan(first, count)) {
+    std::vector<std::string>& holders = parts.emplace_back(decode(part)).holders;
+    const auto is_late = [this](const std::string& name) {
+      const auto worker = worker_group_.find(name);
+      return worker && worker_group_.was_late(*worker);
+    };
+    if (!std::ranges::all_of(holders, is_late)) std::erase_if(holders, is_late);
+  }
   return parts;
 }
 

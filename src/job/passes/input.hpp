@@ -10,9 +10,10 @@
 
 namespace farsolve::job {
 
-// The blocks of a job's matrix, with those of their holders that a new epoch would ask. Throws Failure.
+// The blocks of a job's matrix, with those of their holders that a new epoch would ask. In haste, a silent
+// worker is not waited for if its twin answers. Throws Failure.
 std::vector<wire::StoredBlock> locate_blocks(const Services& services, const pb::Job& job,
-                                             const Exclusions& exclusions);
+                                             const Exclusions& exclusions, bool in_haste = false);
 // The parts that those make up, and those that patches have appended.
 std::vector<wire::StoredBlock> parts_in(const Services& services, const pb::Job& job,
                                         const matrix::Shape& shape, std::vector<wire::StoredBlock> blocks);

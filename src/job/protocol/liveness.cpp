@@ -6,7 +6,7 @@ namespace farsolve::job {
 namespace {
 
 constexpr double kRoundTripsAllowed = 1.5;
-constexpr Seconds kBetweenRefusals{1};
+constexpr Seconds kBetweenRefusals{1}, kClearlySilent{0.35};
 
 }  // namespace
 
@@ -19,6 +19,11 @@ void Liveness::probe(const Address& address, Seconds interval, Seconds usual) {
   peer.pinged = now();
   if (!pings_) pings_.emplace();
   pings_->spawn([this, entry = entry] { ping(entry->first, entry->second); });
+}
+
+void Liveness::probe_silent(const Address& address, Seconds usual) {
+  probe(address, {}, usual);
+  peers_.at(address).pinged = std::min<Instant>(peers_.at(address).pinged, now() - kClearlySilent);
 }
 
 void Liveness::ping(const Address& address, Peer& peer) {

@@ -16,6 +16,8 @@ class Liveness {
   // Pings the peer, unless a ping is under way or the last was sent within `interval`. Until a peer has
   // answered one, its round trip is taken to be the `usual` one.
   void probe(const Address& peer, Seconds interval, Seconds usual);
+  // The same, for a peer that has left something else unanswered: it is silent from the start.
+  void probe_silent(const Address& peer, Seconds usual);
   // By how much its answer is overdue. It stays so until it answers.
   Seconds silence(const Address& peer) const;
 

@@ -115,6 +115,10 @@ std::vector<WorkerId> Peers::nearest_first(std::vector<WorkerId> workers) const 
   return workers;
 }
 
+void Peers::probe_silent(WorkerId worker) {
+  liveness_->probe_silent((*this)[worker].address(), is_near(worker) ? kUsualWithinSite : kUsualBetweenSites);
+}
+
 void Peers::probe(WorkerId worker, Seconds interval) {
   if (worker == self_) return;
   liveness_->probe((*this)[worker].address(), interval,

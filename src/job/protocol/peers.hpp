@@ -97,6 +97,7 @@ class Peers {
                          const std::function<Buffer(WorkerId)>& body);
   // See Liveness.
   void probe(WorkerId worker, Seconds interval);
+  void probe_silent(WorkerId worker);
   Seconds silence(WorkerId worker) const { return liveness_->silence((*this)[worker].address()); }
 
   bool is_near(WorkerId worker) const { return (*this)[worker].site() == (*this)[self_].site(); }

@@ -8,6 +8,10 @@
 
 namespace farsolve::job {
 
+// Long enough for the coordinator to open a connection.
+constexpr Index kLooksForFence = 40;
+constexpr Seconds kBetweenLooksForFence{0.025};
+
 class SessionRequests::Handlers {
  public:
   Handlers(const Services& services, const JobEntries& job_entries)
@@ -86,8 +90,11 @@ class SessionRequests::Handlers {
     return nullptr;
   }
 
-  // Peers that had their plans sooner may be asking already.
+  // Peers that had their plans sooner may be asking already. After a pause, even the fence may lie unread.
   void await_plan(Epoch epoch) {
+    const auto is_in_it = [epoch](const auto& entry) { return entry.second->epoch == epoch; };
+    for (Index look = 0; look < kLooksForFence && std::ranges::none_of(job_entries_, is_in_it); ++look)
+      sleep_for(kBetweenLooksForFence);
     for (const auto& [job_id, entry] : job_entries_) {
       if (entry->epoch != epoch || entry->ended || entry->planned == epoch) continue;
       const std::shared_ptr<JobEntry> job_entry = entry;
@@ -110,6 +117,10 @@ class SessionRequests::Handlers {
         });
     serve_in_session<wire::ReadParts, wire::Done, EpochSession>(
         [this](EpochSession& session, const auto& request, const Buffer& x) {
+          using Read = wire::ReadParts;
+          const auto task = request.task();
+          if (task == Read::MULTIPLY || task == Read::MULTIPLY_SIGNED || task == Read::MULTIPLY_DOUBLED)
+            session.await_scaling();
           const Buffer results = session.input().read_parts(request, x);
           if (request.task() == wire::ReadParts::MULTIPLY && request.shared().root() != session.self())
             wait_while_held(session.job_id(), "reading", services_.directory.self().name);

@@ -83,11 +83,14 @@ Result<Buffer> read_part(store::Store& store, const MatrixParts& parts, const st
 }
 
 std::vector<Part> locate_stored(store::Store& store, const pb::StoredMatrix& matrix, Index n,
-                                const std::vector<std::string>& workers) {
+                                const std::vector<std::string>& workers, bool in_haste) {
   Manifest manifest;
   std::vector<store::Holding> holdings;
   side_by_side([&] { manifest = Manifest::read(store, matrix, n); },
-               [&] { holdings = store.inventory(matrix.bucket(), workers).value(); });
+               [&] {
+                 holdings = in_haste ? store.locate(matrix.bucket(), workers, StoredLayout(matrix, n).count())
+                                     : store.inventory(matrix.bucket(), workers).value();
+               });
   manifest.locate(std::move(holdings));
   std::vector<Part> blocks;
   for (Manifest::Entry& entry : manifest.parts)

@@ -22,6 +22,6 @@ Result<Buffer> read_part(store::Store& store, const MatrixParts& parts, const st
 // All the blocks of a matrix, raw or coded, with their holders among `workers`. Waits in a fiber, and throws
 // Failure.
 std::vector<Part> locate_stored(store::Store& store, const pb::StoredMatrix& matrix, Index n,
-                                const std::vector<std::string>& workers);
+                                const std::vector<std::string>& workers, bool in_haste = false);
 
 }  // namespace farsolve::matrix

@@ -10,6 +10,7 @@
 #include "core/api/job_id.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
+#include "core/repeated_field.hpp"
 #include "core/validation.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 #include "matrix/patches/chain.hpp"
@@ -21,6 +22,7 @@
 #include "node/jobs/lasting_keys.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/jobs/upload_expiry.hpp"
+#include "node/pieces/homes.hpp"
 #include "node/saving/acknowledger.hpp"
 #include "node/saving/stored_input.hpp"
 #include "scheduler/ladder.hpp"
@@ -429,6 +431,10 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
     if (secured.error().code == Code::no_space) throw Failure(stall(latest, upload.number()));
   }
   const StoredInput& input = secured.value();
+  const std::vector<std::string> team =
+      may_be_low_rank && !input.matrix.has_computed()
+          ? team_holding(input.matrix.bucket(), input.whole_parts, members_.workers())
+          : std::vector<std::string>();
 
   const auto queue = [&](pb::Job& job) {
     // If it lost its claim or let go of the shared matrix in between, what was checked may be gone.
@@ -440,6 +446,7 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
     if (submission.assembled && upload_for(job, submission.run)->contradicted())
       throw Failure(contradicted(id, upload));
     enqueue(job, submission, input);
+    if (job.has_affinity() || !team.empty()) assign(job.mutable_affinity()->mutable_team(), team);
     job.set_too_large_for_dense(too_large_for_dense);
     if (job.affinity().factored_by() == pb::LOW_RANK && !may_be_low_rank &&
         job.n() >= settings_.low_rank_from_n)

@@ -22,7 +22,7 @@ constexpr Index kWidth = 16;
 constexpr Seconds kReportInterval{1}, kReportTimeout{2};
 constexpr Index kNeighboursAsked = 2;
 // For those who read the job before its note was made.
-constexpr Seconds kWritingRemembered{10};
+constexpr Seconds kWritingRemembered{10}, kToldRemembered{1};
 // Until then a note would only cross the writes of the job's coordinator.
 constexpr Seconds kSmallJobLasts{0.7};
 constexpr Seconds kSharesTriedAgainAfter{10};
@@ -59,6 +59,7 @@ pb::Job record_of(pb::Job job) {
     job.clear_progress();
     job.clear_allocation();
     job.clear_low_rank_allocation();
+    if (job.has_affinity()) job.mutable_affinity()->clear_team();
     job.clear_recent_coordinators();
   }
   control::stop_taking_parts(job);
@@ -118,6 +119,9 @@ Status Records::secure_again(pb::Job job) {
 // The coordinator is writing it anyway, but may be dead or behind a cut. Then one worker does for each site.
 Status Records::have_secured(const pb::Job& job) {
   if (!needs_record(job) || unfinished_.is_on_record(job)) return {};
+  if (writings_.contains(sha256(record_of(job).SerializeAsString()))) {
+    if (const auto& outcome = begin_writing(job)->outcome; outcome && outcome->ok()) return {};
+  }
   const std::vector<Member> workers = members_.workers();
   const auto live_one = [&](const std::string& name) {
     return std::ranges::find_if(workers,
@@ -148,8 +152,16 @@ std::optional<Status> Records::ask_to_secure(const Member& worker, const pb::Job
     const auto reply = rpc_.call<pb::OnRecord>(worker.address, request, timeout);
     if (!reply) return std::nullopt;
     if (!reply->message.failure().empty()) return Status(Error{Code::unavailable, reply->message.failure()});
-    if (reply->message.done()) return Status();
+    if (reply->message.done()) return remember_as_written(job), Status();
   }
+}
+
+// A client that has been told of an ending asks for the result next, before the job's note is made.
+void Records::remember_as_written(const pb::Job& job) {
+  const auto [entry, is_new] = writings_.try_emplace(sha256(record_of(job).SerializeAsString()));
+  if (!is_new) return;
+  (entry->second = std::make_shared<Writing>())->outcome = Status();
+  scope_.spawn([this, digest = entry->first] { sleep_for(kToldRemembered), writings_.erase(digest); });
 }
 
 std::shared_ptr<Records::Writing> Records::begin_writing(const pb::Job& job) {

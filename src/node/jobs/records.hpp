@@ -71,6 +71,7 @@ class Records {
   Status write(const pb::Job& job);
   // Nothing if that worker does not answer.
   std::optional<Status> ask_to_secure(const Member& worker, const pb::Job& job);
+  void remember_as_written(const pb::Job& job);
   control::Founder::Restore restorer(std::vector<Conflict>* conflicts);
   void secure_shares_later(const std::string& id);
   void erase_shares_of_expired(const std::string& id);

@@ -33,6 +33,9 @@ constexpr Index kSmallestTeam = 16;
 // The ledger counts on even disks, so the copies of an uneven share must be a small part of one.
 constexpr Index kDiskPerUnevenShare = 8;
 
+// Of the workers. A larger team spares too few to be worth its place in the job's record.
+constexpr double kNearlyAll = 0.875;
+
 // How many parts each worker gets in a round.
 std::vector<Index> weights_of(const std::vector<Member>& workers, Bytes matrix_size) {
   const Index fewest = std::max<Index>(1, std::ranges::min(workers, {}, &Member::threads).threads);
@@ -155,6 +158,19 @@ std::vector<Index> deal_to_team(const std::vector<Member>& workers, const TeamMa
                                                   : worker % std::ssize(takers);
   }
   return homes;
+}
+
+std::vector<std::string> team_holding(const std::string& bucket, const std::map<std::string, Index>& holders,
+                                      const std::vector<Member>& workers) {
+  const store::Pairs pairs(bucket, workers);
+  std::set<std::string> team;
+  for (Index worker = 0; worker < std::ssize(workers); ++worker) {
+    if (!holders.contains(workers[worker].name)) continue;
+    team.insert(workers[worker].name);
+    if (pairs.twin_of(worker) >= 0) team.insert(workers[pairs.twin_of(worker)].name);
+  }
+  if (double(team.size()) > kNearlyAll * double(workers.size())) return {};
+  return {team.begin(), team.end()};
 }
 
 // Half of what is free, since the parity and the other uploads' claims count on even disks.

@@ -37,6 +37,10 @@ Index team_size(const std::vector<Member>& takers, const TeamMatrix& matrix, con
 std::vector<Index> deal_to_team(const std::vector<Member>& workers, const TeamMatrix& matrix,
                                 const Settings& settings);
 
+// The names of a bucket's holders and of their twins, sorted. None if those are nearly all of the workers.
+std::vector<std::string> team_holding(const std::string& bucket, const std::map<std::string, Index>& holders,
+                                      const std::vector<Member>& workers);
+
 // For each site, the most parts that a sender may keep there because its links to the others are slow.
 std::map<std::string, Index> room_of_sites(const std::vector<Index>& homes, const std::vector<Member>& takers,
                                            const MatrixParts& parts);

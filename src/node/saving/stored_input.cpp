@@ -205,7 +205,8 @@ class InputCheck {
 
   void find(Array array) {
     const bool may_be_unseen = std::exchange(array.redundancy, store::Redundancy::one_copy) == of_matrix_;
-    store::Glimpse glimpse = store_.glimpse(array.bucket);
+    store::Glimpse glimpse = store_.glimpse(
+        array.bucket, [&](const auto& holdings) { return unprotected(array, holdings).empty(); });
     std::vector<Index> unseen = unprotected(array, glimpse.holdings);
     if (!unseen.empty() && !(may_be_unseen && may_be_on_the_silent(std::ssize(unseen), glimpse))) {
       store_.quorum_inventory(array.bucket, {}).value();  // or it is this worker that is cut off
@@ -224,29 +225,30 @@ class InputCheck {
                  as_ranges(parts), array.name);
   }
 
-  // A model's commit has no rival versions to look for, so the workers that answer at once may show enough.
-  // Often more are pausing than a code has slack, so the wait for those begins at the same time.
-  std::vector<store::Holding> find_quickly(const Array& array) {
-    std::vector<store::Holding> holdings;
-    const auto among_the_quick = [&] {
-      store::Glimpse glimpse = store_.glimpse(array.bucket);
-      if (!unprotected(array, glimpse.holdings).empty()) Signal().wait([] { return false; });
-      holdings = std::move(glimpse.holdings);
+  // It waits for a silent worker only if the others do not show enough. A shared array was whole once, so its
+  // parity may stand in for a copy that is out of sight, and one copy does for a job that only starts.
+  std::vector<store::Holding> look_at(const Array& array) {
+    const bool only_to_start = array.redundancy != store::Redundancy::full && !wan_bytes_;
+    const auto with_silent = [&](std::vector<store::Holding> holdings) {
+      for (store::Holding& holding : holdings) {
+        holding.protected_fully |= array.shared && holding.outlives_faults;
+        holding.has_its_copies |=
+            holding.protected_fully || (array.shared && only_to_start && !holding.holders.empty());
+      }
+      return holdings;
     };
-    const auto among_all = [&] {
-      holdings = store_.inventory(array.bucket, store::Redundancy::two_copies).value();
+    const auto suffice = [&](const auto& holdings) {
+      return unprotected(array, with_silent(holdings)).empty();
     };
-    race({among_the_quick, among_all}).value();
-    return holdings;
+    store::Glimpse found = store_.inventory_until(array.bucket, suffice);
+    return found.silent > 0 ? with_silent(std::move(found.holdings)) : std::move(found.holdings);
   }
 
   void secure(const Array& array) {
     if (only_starts()) return find(array);
-    // An inventory need not wait for a pausing worker, but only parity can make up for one.
     const bool has_parity = of_matrix_ == store::Redundancy::full && !wan_bytes_;
     std::vector<store::Holding> holdings;
-    if (has_parity)
-      holdings = submission_.model ? find_quickly(array) : store_.inventory(array.bucket).value();
+    if (has_parity || array.shared) holdings = look_at(array);
     if (!unprotected(array, holdings).empty()) {
       // A worker has failed since the parts arrived, or they have been only a cache for a while.
       if (has_parity) probe("node.input_protected_again");

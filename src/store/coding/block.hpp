@@ -59,6 +59,9 @@ struct Holding {
   Index tolerance = 0;           // any this many workers may be lost
   Bytes size = 0;                // known only if there are holders
   bool has_its_copies = false;
+  // It can be read after the loss of any minority of the workers, or of any site. Parity can make it so
+  // while one whole copy is out of sight.
+  bool outlives_faults = false;
 };
 
 // What the workers that answer at once hold of a bucket.

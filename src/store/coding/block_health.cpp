@@ -78,6 +78,12 @@ bool BlockHealth::is_protected(const ClusterMap& cluster_map, Purpose purpose) c
   return tolerance() >= cluster_map.tolerance_for(purpose) && has_its_copies(cluster_map, purpose);
 }
 
+bool BlockHealth::outlives_faults(const ClusterMap& cluster_map) const {
+  if (tolerance() < cluster_map.wanted_tolerance() || holders_.empty()) return false;
+  return has_its_copies(cluster_map) ||
+         std::ranges::count(cluster_map.workers(), holders_.front()->site, &Member::site) <= tolerance();
+}
+
 bool BlockHealth::needs_repair(const ClusterMap& cluster_map, Purpose purpose) const {
   if (!is_protected(cluster_map, purpose)) return true;
   if (!needs_parity(purpose)) return false;

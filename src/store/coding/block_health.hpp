@@ -43,6 +43,7 @@ class BlockHealth {
   bool has_fragments() const { return !codes_.empty(); }
   // By how many fragments a code needs, how many of them add to the tolerance.
   std::map<int, Index> codes() const;
+  bool outlives_faults(const ClusterMap& cluster_map) const;  // see Holding
   bool is_protected(const ClusterMap& cluster_map, Purpose purpose = Purpose::put) const;
   // Also true while the block is protected but most of its slack has gone and is cheap to restore.
   bool needs_repair(const ClusterMap& cluster_map, Purpose purpose) const;

@@ -13,6 +13,9 @@ using Workers = std::vector<const Member*>;
 constexpr Bytes kSmallFragment = 4 * kKiB;
 // Fragments that come to no more than this are cheap, whatever multiple of their block they are.
 constexpr Bytes kCheapParity = 4 * kMiB;
+// See is_awaited(). Such a block's put can outvote one worker in so many: twice as many as pause.
+constexpr Bytes kLargestAwaited = 2 * kMiB;
+constexpr Index kWorkersPerAwaitedSlack = 8;
 
 // Fractions of 2^64. Multiples of an irrational fall evenly whatever the indices' stride, and
 // `index % workers` does not: a site sees only every fourth index.
@@ -40,10 +43,9 @@ const Member* choose(const PlanRequest& request, const Workers& candidates, std:
 }
 
 // With any majority surviving, `needed` can be at most width − tolerance.
-int ideal_needed(Bytes size, Index width, const ClusterMap& cluster_map, Purpose purpose) {
+int ideal_needed(Bytes size, Index width, const ClusterMap& cluster_map, Purpose purpose, Index slack) {
   const Index most = std::max<Index>(1, width - cluster_map.tolerance_for(purpose));
-  const Index with_slack =
-      std::max(most - cluster_map.slack(), std::min(most, ceil_div(width, kMostExpansion)));
+  const Index with_slack = std::max(most - slack, std::min(most, ceil_div(width, kMostExpansion)));
   return int(std::clamp<Index>(ceil_div(size, kSmallFragment), 1, with_slack));
 }
 
@@ -65,6 +67,10 @@ class Planner {
         held_(held),
         cluster_map_(cluster_map),
         tolerance_(cluster_map.tolerance_for(request.purpose)),
+        slack_(request.purpose == Purpose::put && cluster_map.slack() > 0 &&
+                       is_awaited(request.block, request.size)
+                   ? std::max(cluster_map.slack(), cluster_map.width() / kWorkersPerAwaitedSlack)
+                   : cluster_map.slack()),
         two_sites_(cluster_map.needs_two_sites(request.purpose)),
         order_(dealing_order(request, cluster_map)),
         usable_(select(cluster_map.ring(), request.usable)) {
@@ -149,7 +155,7 @@ class Planner {
     const Index width = std::min<Index>(std::ssize(usable_), kCodeWidth);
     const Index most_needed = width - tolerance_;
     if (most_needed < 1) return false;
-    const int ideal = ideal_needed(request_.size, width, cluster_map_, request_.purpose);
+    const int ideal = ideal_needed(request_.size, width, cluster_map_, request_.purpose, slack_);
     std::set<int> codes;
     if (is_affordable(ideal, width)) codes.insert(ideal);
     for (const auto& [name, shapes] : held_.fragments) {
@@ -186,7 +192,7 @@ class Planner {
     }
     // Small fragments go to everyone: it costs little, and outvotes many more.
     const bool small = fragment_size(request_.size, needed) <= kSmallFragment;
-    const Index wanted = small ? width : std::min(width, needed + tolerance_ + cluster_map_.slack());
+    const Index wanted = small ? width : std::min(width, needed + tolerance_ + slack_);
     const Index lacking = wanted - std::ssize(holders_) - std::ssize(counted);
 
     std::vector<Assignment> missing;
@@ -204,6 +210,7 @@ class Planner {
   const Placement& held_;
   const ClusterMap& cluster_map_;
   const Index tolerance_;
+  const Index slack_;
   const bool two_sites_;
   const Workers order_;
   const Workers usable_;
@@ -212,6 +219,12 @@ class Planner {
 };
 
 }  // namespace
+
+bool is_awaited(const BlockId& block, Bytes size) {
+  const auto is_its_kind = [&](const char* kind) { return block.bucket.starts_with(kind); };
+  return size <= kLargestAwaited &&
+         std::ranges::any_of(std::array{"rhs.", "result.", "manifest.", "record."}, is_its_kind);
+}
 
 std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Placement& held,
                                             const ClusterMap& cluster_map) {
@@ -251,7 +264,8 @@ Status check_enough_live(const ClusterMap& cluster_map) {
 
 double parity_ratio(Bytes size, const ClusterMap& cluster_map, Purpose purpose) {
   if (cluster_map.tolerance_for(purpose) < 2 || cluster_map.width() <= 2) return 0;
-  return double(cluster_map.width() - 2) / ideal_needed(size, cluster_map.width(), cluster_map, purpose);
+  return double(cluster_map.width() - 2) /
+         ideal_needed(size, cluster_map.width(), cluster_map, purpose, cluster_map.slack());
 }
 
 Bytes planned_bytes_per_worker(Bytes size, const ClusterMap& cluster_map, bool with_parity) {

@@ -24,6 +24,10 @@ struct PlanRequest {
   Purpose purpose = Purpose::put;
 };
 
+// A small block for which a user waits: b, x, a manifest or a job's record. It is worth some more bytes that
+// its put waits for no worker that pauses.
+bool is_awaited(const BlockId& block, Bytes size);
+
 // The fewest bytes to add to `held` for full protection with slack. Nothing if too few workers are usable.
 std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Placement& held,
                                             const ClusterMap& cluster_map);

@@ -28,7 +28,9 @@ constexpr Seconds kWriteTimeout{60};
 constexpr Seconds kLongestSpread{120};
 constexpr Seconds kRetryAfter{1};
 constexpr Seconds kRecodeAfter{0.9};
-constexpr Index kNearlyFull = 16;  // one part in this many is free
+constexpr double kLateCopy = 3;      // times the usual transfer
+constexpr Index kMostLateOneIn = 4;  // of the workers
+constexpr Index kNearlyFull = 16;    // one part in this many is free
 constexpr Bytes kWorthADetour = 16 * kKiB;
 // A block's size times its fragments. The trip to another thread would cost more, and break up a group.
 constexpr Bytes kQuicklyEncoded = kMiB;
@@ -67,6 +69,7 @@ class Delivery {
       }
       const bool feasible = send_what_is_missing();
       if (changed_.wait_for(kGlance, [&] { return is_protected(); })) return outcome();
+      pass_late_copies();
       if (watch_transfers() || feasible) hopeful_at = now();
       // A pause is not a death, and the directory needs a moment to list a real one.
       if (now() - hopeful_at > peers_.failure_timeout() || now() - start > patience(kLongestSpread))
@@ -160,7 +163,8 @@ class Delivery {
     }
     for (const bool avoid_slow : {true, false}) {
       const auto usable = [&](const Member& worker) {
-        return !peers_.is_silent(worker) && !has_refused(worker) && !(avoid_slow && peers_.is_slow(worker));
+        return !peers_.is_silent(worker) && !has_refused(worker) &&
+               !(avoid_slow && (peers_.is_slow(worker) || passed_.contains(worker.name)));
       };
       auto assignments =
           plan({block_.id, block_.bytes.size(), block_.home_site, usable, block_.home_worker, block_.purpose},
@@ -291,6 +295,19 @@ class Delivery {
     return error(Code::unavailable, "worker {} is too busy", transfer.worker.name);
   }
 
+  // Parity outvotes a worker that pauses, but a whole copy has to go to another. If the block is small, that
+  // costs less than finding out whether its holder is silent.
+  void pass_late_copies() {
+    if (!is_awaited(block_.id, block_.bytes.size()) || block_.purpose == Purpose::repair ||
+        kMostLateOneIn * std::ssize(transfers_) > cluster_map_->width())
+      return;
+    for (const Transfer& transfer : transfers_) {
+      const bool is_late = now() - transfer.start >= std::max(kGlance, kLateCopy * peers_.usual_transfer());
+      if (is_late && transfer.loaded.piece.shape.whole() && passed_.insert(transfer.worker.name).second)
+        probe("store.passed_late_copy");
+    }
+  }
+
   // Returns whether any transfer may yet succeed.
   bool watch_transfers() {
     // When most are late, it is the load and not the workers, and substitutes would add to it.
@@ -313,6 +330,7 @@ class Delivery {
   std::shared_ptr<const ClusterMap> cluster_map_;
   std::list<Transfer> transfers_;
   std::map<std::string, Refusal> refusals_;
+  std::set<std::string> passed_;
   int needed_ = 0;  // by the code that was sent last
   std::optional<Instant> recode_wanted_since_;
   Index pieces_to_await_ = 0;

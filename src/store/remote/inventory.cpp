@@ -135,6 +135,17 @@ class Tally {
   std::map<BlockId, BlockHealth> block_health_;
 };
 
+// A worker whose digests cannot be guessed counts as silent.
+void add_up(const std::string& bucket, Reports reports, Inventory& found) {
+  for (const auto& [worker, report] : reports)
+    found.answered.insert(worker), found.marks[worker] = report.mark();
+  Tally tally(bucket);
+  tally.learn(reports);
+  tally.count_confirmed(reports, *found.cluster_map);
+  found.block_health = tally.take_block_health();
+  for (const auto& [worker, report] : reports) found.answered.erase(worker);
+}
+
 std::vector<Member> workers_to_ask(const ClusterMap& cluster_map, const InventoryOptions& options) {
   if (!options.workers) return cluster_map.live();
   std::vector<Member> workers;
@@ -192,7 +203,16 @@ Inventory take_inventory(Peers& peers, const std::string& bucket, const Inventor
   request.set_bucket(bucket);
   request.set_pin(options.pin);
   request.set_digest_limit(options.digest_budget / std::max<Index>(1, std::ssize(workers)));
-  Reports open = peers.ask<pb::StoreReport>(workers, request, options.wait);
+  std::optional<Inventory> early;
+  const auto suffice = [&](Reports reports) {
+    Inventory found{result.cluster_map};
+    offload(Lane::io, [&] { add_up(bucket, std::move(reports), found); });
+    if (options.suffices(found)) early = std::move(found);
+    return early.has_value();
+  };
+  Reports open = options.suffices ? peers.ask_until<pb::StoreReport>(workers, request, options.wait, suffice)
+                                  : peers.ask<pb::StoreReport>(workers, request, options.wait);
+  if (early) return probe("store.inventory_passed_the_silent"), std::move(*early);
   for (const auto& [worker, report] : open) {
     result.answered.insert(worker);
     result.marks[worker] = report.mark();
@@ -237,14 +257,7 @@ std::vector<Inventory> take_inventories(Peers& peers, std::span<const std::strin
     for (int i = 0; i < request.buckets_size(); ++i) {
       Reports open;
       for (auto& [worker, reply] : replies) open[worker] = std::move(*reply.mutable_reports(i));
-      for (const auto& [worker, report] : open) results[i].marks[worker] = report.mark();
-      Tally tally(buckets[i]);
-      tally.learn(open);
-      tally.count_confirmed(open, *cluster_map);
-      results[i].block_health = tally.take_block_health();
-      for (const auto& [worker, reply] : replies) {
-        if (!open.contains(worker)) results[i].answered.insert(worker);
-      }
+      add_up(buckets[i], std::move(open), results[i]);
     }
   });
   return results;

@@ -25,6 +25,8 @@ struct InventoryOptions {
   Peers::Wait wait = Peers::Wait::unless_silent;
   bool pin = false;
   Index digest_budget = 50'000;  // over all workers, in the first round
+  // Is shown what most workers have, while others are silent. If it returns true, that is the result.
+  std::function<bool(const Inventory&)> suffices = {};
 };
 
 Inventory take_inventory(Peers& peers, const std::string& bucket, const InventoryOptions& options);

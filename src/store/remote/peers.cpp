@@ -15,6 +15,8 @@ constexpr Seconds kRoundTrip{0.3};
 constexpr Seconds kLongestAnswer{15};
 constexpr Seconds kLeastSlow{3};
 constexpr Index kMostPausingOneIn = 4;  // of the workers
+// Once the others have answered, those get as long again, within these bounds.
+constexpr Seconds kLeastForTheRest{0.03}, kMostForTheRest{0.15};
 constexpr double kWeightOfLatest = 0.05;
 
 bool most_are_live(const std::vector<Member>& workers) {
@@ -163,7 +165,8 @@ void Peers::fail_once_silent(const Member& worker, Seconds grace) {
 }
 
 void Peers::call_each(const std::vector<Member>& workers, Wait wait,
-                      const std::function<bool(const Member&, Seconds)>& call_one) {
+                      const std::function<bool(const Member&, Seconds)>& call_one,
+                      const std::function<bool()>& suffice) {
   const Instant start = now();
   std::vector<bool> ended(workers.size());
   Index open = std::ssize(workers);
@@ -178,8 +181,19 @@ void Peers::call_each(const std::vector<Member>& workers, Wait wait,
       changed.notify();
     });
   }
-  while (!changed.wait_for(kRoundTrip, [&] { return enough || open == 0; })) {
-    if (wait == Wait::briefly && kMostPausingOneIn * open <= std::ssize(workers)) return;
+  const auto is_over = [&] { return enough || open == 0; };
+  const auto most_have_ended = [&] { return kMostPausingOneIn * open <= std::ssize(workers); };
+  if (suffice) {
+    calls.spawn([&] {
+      changed.wait(most_have_ended);
+      const Seconds for_the_rest = std::clamp<Seconds>(now() - start, kLeastForTheRest, kMostForTheRest);
+      for (Index judged = -1; !changed.wait_for(for_the_rest, is_over);) {
+        if (std::exchange(judged, open) != open && suffice()) enough = true, changed.notify();
+      }
+    });
+  }
+  while (!changed.wait_for(kRoundTrip, is_over)) {
+    if (wait == Wait::briefly && most_have_ended()) return;
     bool hopeful = wait == Wait::for_failure_timeout && now() - start < failure_timeout_;
     for (std::size_t i = 0; i < workers.size(); ++i) {
       if (!ended[i] && !has_fallen_silent(workers[i])) hopeful = true;

@@ -93,6 +93,21 @@ class Peers {
     return replies;
   }
 
+  // The same, but it stops early once most have answered, and the replies so far `suffice`. That may wait.
+  template <class Reply, class Request>
+  std::map<std::string, Reply> ask_until(const std::vector<Member>& workers, const Request& request,
+                                         Wait wait,
+                                         const std::function<bool(std::map<std::string, Reply>)>& suffice) {
+    std::map<std::string, Reply> replies;
+    const auto call_one = [&](const Member& worker, Seconds timeout) {
+      if (auto reply = call<Reply>(worker, request, timeout))
+        replies[worker.name] = std::move(reply->message);
+      return false;
+    };
+    call_each(workers, wait, call_one, [&] { return suffice(replies); });
+    return replies;
+  }
+
   template <class Message>
   void tell_everyone(const Message& message) {
     for (const Member& worker : cluster_map()->live())
@@ -116,7 +131,8 @@ class Peers {
   void fail_once_silent(const Member& worker, Seconds grace);
   // `call_one` returns true to stop waiting for the others.
   void call_each(const std::vector<Member>& workers, Wait wait,
-                 const std::function<bool(const Member&, Seconds timeout)>& call_one);
+                 const std::function<bool(const Member&, Seconds timeout)>& call_one,
+                 const std::function<bool()>& suffice = {});
 
   Runtime& runtime_;
   Rpc& rpc_;

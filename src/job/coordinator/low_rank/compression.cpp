@@ -28,8 +28,6 @@ constexpr double kCoordinatorsShare = 0.45;
 constexpr double kMoreForQuickest = 0.2;
 // Of a strip: so much of its share must be left, for a worker to get one because it has the rows.
 constexpr double kLeastRoom = 0.5;
-// For a worker whose call has failed.
-constexpr Seconds kTimeToGiveUp{0.5};
 // With so many workers there are so many patches that both holders of one are often paused.
 constexpr Index kWorkersForThirdHolder = 48;
 
@@ -120,8 +118,7 @@ void Compression::plan(const Settings& settings, const pb::Job& job, pb::Attempt
     attempt.set_samples(samples_for(attempt.fine_tolerance(), attempt.dtype() == pb::COMPLEX128));
 }
 
-std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffer& encoded_analysis,
-                                               bool needed) {
+std::optional<AttemptFailure> Compression::run(const Tiling& tiling, bool needed) {
   pb::Attempt& attempt = job_journal_.attempt();
   const bool may_go_dense = scheduler::may_go_dense(job_journal_.job());
   fine_layout_ = surviving_fine_layout(worker_group_.surviving(), recovered_.with_analysis, tiling.blocks());
@@ -144,7 +141,6 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
     return !judged_ && share() > kMostEntries && (may_go_dense || given_up_ > 0);
   };
   const auto await_strips = [&] {
-    share_analysis(encoded_analysis);
     changed_.wait([&] { return is_too_large() || made_.size() == holders_.size(); });
     if (is_too_large()) return;
     judged_ = true, changed_.notify();
@@ -178,31 +174,6 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
   }
   place_fine_copy(tiling);
   return std::nullopt;
-}
-
-// One that had it at the roll call is only asked whether it still does. If it has restarted since, all that
-// the epoch expects of it is gone too, and others would wait for that for ever.
-void Compression::share_analysis(const Buffer& encoded_analysis) {
-  const bool all_had_it = std::ssize(recovered_.with_analysis) == worker_group_.size();
-  if (all_had_it && holders_.empty()) return;  // starting the rounds or the team asks them
-  std::vector<WorkerId> workers;
-  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
-    const bool is_root = worker == worker_group_.self() && !all_had_it;
-    if (is_root || std::ranges::count(recovered_.with_analysis, worker) == 0) workers.push_back(worker);
-  }
-  const BroadcastTree tree = matrix_.share(encoded_analysis, workers);
-  worker_group_.each([&](WorkerId worker) {
-    wire::AdoptAnalysis request;
-    request.mutable_shared()->set_epoch(job_journal_.epoch());
-    const Buffer payload =
-        std::ranges::count(workers, worker) > 0 ? tree.address(worker, *request.mutable_shared()) : Buffer();
-    const auto adopted = worker_group_.call<wire::Done>(worker, request, payload);
-    if (adopted) return;
-    race({[&] { worker_group_.peers().await_loss_among(std::array{worker}); },
-          [] { sleep_for(kTimeToGiveUp); }})
-        .value();
-    if (!worker_group_.is_lost(worker)) adopted.value();
-  });
 }
 
 Holders Compression::likely_holders(Index blocks) const {

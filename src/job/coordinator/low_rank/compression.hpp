@@ -24,7 +24,7 @@ class Compression {
   Holders likely_holders(Index blocks) const;
   // Gives every worker the analysis. If the strips are `needed`, returns once each has a holder. The twins'
   // copies follow in the background.
-  std::optional<AttemptFailure> run(const Tiling& tiling, const Buffer& encoded_analysis, bool needed);
+  std::optional<AttemptFailure> run(const Tiling& tiling, bool needed);
   // Lets the fine copy's tiles move to their patches, in the background. That keeps every worker busy, so it
   // is best done while the factorisation needs only a few. It may be called again.
   void fill_patches();
@@ -43,7 +43,6 @@ class Compression {
   const std::optional<FineLayout>& fine_layout() const { return fine_layout_; }
 
  private:
-  void share_analysis(const Buffer& encoded_analysis);
   Holders deal_strips(Index blocks, const std::set<Index>& strips, Index copies) const;
   wire::MakeStrip request_for(const Tiling& tiling, Index strip) const;
   void make_strip(const Tiling& tiling, Index strip, WorkerId holder, WorkerId compressor);

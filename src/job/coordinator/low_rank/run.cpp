@@ -87,10 +87,10 @@ EpochRun::Ending Run::work() {
   matrix_.set_readers(worker_group_, parts);
   if (const auto fault = std::exchange(carried_.fault, std::nullopt)) record_recovery(*fault, before);
   std::optional<Ending> ending;
-  const Status status =
-      race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); },
-            [&] { ending = await_attempt_failure(); }, [&] { compression_.await_failure(); },
-            [&] { part_mender_.run(); }, [&] { save_early_work(), idle(); }});
+  const Status status = race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); },
+                              [&] { ending = await_attempt_failure(); },
+                              [&] { compression_.await_failure(); }, [&] { sharing_.await_failure(); },
+                              [&] { part_mender_.run(); }, [&] { save_early_work(), idle(); }});
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
   if (auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending)) {
@@ -147,7 +147,11 @@ EpochRun::Ending Run::factor_with_rounds() {
     return factor_on_team();
   };
   std::optional<Ending> ending;
-  race({[&] { worker_group_.each([&](WorkerId worker) { tell(worker, start); }), idle(); },
+  race({[&] {
+          worker_group_.each(
+              [&](WorkerId worker) { sharing_.await_adoption_by(worker), tell(worker, start); }),
+              idle();
+        },
         [&] { ending = factor(); }})
       .value();
   return std::move(*ending);
@@ -230,6 +234,7 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
     wire::PrepareLowRank request = common;
     request.set_self(worker);
     assign(request.mutable_parts(), parts[worker]);
+    worker_group_.await_answer_of(worker);
     tell(worker, request);
     worker_group_.set_prepared(worker);
   });
@@ -345,7 +350,8 @@ std::optional<AttemptFailure> Run::compress() {
                       needs_strips(plan_team(), recovered_);
   if (needed && !may_factor()) return lost_what_was_borrowed();
   compression_.set_paces(spare_laggards());
-  if (auto attempt_failure = compression_.run(tiling(), encoded_analysis_, needed)) return attempt_failure;
+  sharing_.begin(encoded_analysis_, needed);
+  if (auto attempt_failure = compression_.run(tiling(), needed)) return attempt_failure;
   compressed_ = true;
   log_time("Compressing", needed);
   return std::nullopt;
@@ -363,6 +369,7 @@ void Run::start_team() {
   for (const wire::SavedPanel& panel : checkpoint_.panels()) *with_checkpoint.add_checkpoint() = panel.blob();
   worker_group_.each([&](WorkerId worker) {
     const auto is_with_it = [worker](const Slab& slab) { return slab.is_with(worker); };
+    sharing_.await_adoption_by(worker);
     tell(worker, std::ranges::any_of(team_->slabs, is_with_it) ? with_checkpoint : plain);
   });
 }

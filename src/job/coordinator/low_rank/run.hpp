@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/coordinator/epoch/epoch_run.hpp"
+#include "job/coordinator/low_rank/analysis_sharing.hpp"
 #include "job/coordinator/low_rank/compression.hpp"
 #include "job/coordinator/low_rank/part_mender.hpp"
 #include "job/coordinator/low_rank/rounds.hpp"
@@ -77,6 +78,7 @@ class Run final : public EpochRun {
   const RecoveredState recovered_;
   History history_;
   Compression compression_;
+  AnalysisSharing sharing_{worker_group_, matrix_, job_journal_.epoch(), recovered_};
   PartMender part_mender_{services_, job_journal_, worker_group_, matrix_, carried_.exclusions};
   std::map<Index, wire::PanelReport> reports_;  // by step
   Buffer encoded_analysis_;

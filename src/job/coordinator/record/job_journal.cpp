@@ -39,7 +39,8 @@ void JobJournal::start_attempt(const pb::Attempt& attempt, Index steps,
   progress.set_activity(activity);
   progress.set_steps(steps);
   entries_.clear();
-  written_ = written_ && attempt.method() == pb::DENSE ? std::optional<Index>(0) : std::nullopt;
+  written_ = written_ && (attempt.method() == pb::DENSE || attempt.reused_factors()) ? std::optional<Index>(0)
+                                                                                     : std::nullopt;
   append(first_entry, 0).value();
 }
 
@@ -56,14 +57,16 @@ void JobJournal::begin_activity(const std::string& activity) {
   JobLog{job_.id(), epoch()}.info("Now {}", activity);
 }
 
+void JobJournal::write_what_was_kept_back() {
+  for (; written_ && *written_ < entries(); ++*written_)
+    write(*written_, entries_[*written_], checkpoint_steps_.at(*written_)).value();
+  written_.reset();
+}
+
 // A commit that failed or was cut short may have been written, so the stored checkpoint can be ahead of ours.
 void JobJournal::save() {
   if (is_guest(epoch())) return;
-  if (written_ && !control::has_ended(job_.state())) {
-    for (; *written_ < entries(); ++*written_)
-      write(*written_, entries_[*written_], checkpoint_steps_.at(*written_)).value();
-    written_.reset();
-  }
+  if (!control::has_ended(job_.state())) write_what_was_kept_back();
   const auto change = [this](pb::Job& stored) {
     const bool is_behind = written_ && *written_ < entries();
     const Status copied = copy_into(

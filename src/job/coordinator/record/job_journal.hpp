@@ -15,9 +15,11 @@ class JobJournal {
   // `job` is as the start of the epoch has left it.
   JobJournal(const Services& services, pb::Job job);
 
-  // For a dense attempt that may end sooner than a write would: its log is kept back until the next save(),
-  // and is never written if that ends the job. Without a log, the next epoch starts the attempt afresh.
+  // For an attempt that may end sooner than a write would, or that only takes up finished factors: its log is
+  // kept back until the next save(), and is never written if that ends the job. Without a log, the next epoch
+  // starts the attempt afresh.
   void keep_log_back() { written_ = entries(); }
+  void write_what_was_kept_back();
 
   pb::Job& job() { return job_; }
   Epoch epoch() const { return job_.epoch(); }

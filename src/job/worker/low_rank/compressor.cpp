@@ -12,8 +12,9 @@ namespace {
 constexpr Bytes kMemoryPerGathering = 8;
 // Enough to hide the waits. More would only touch more pages.
 constexpr Index kStripsAtOnce = 3;
-// Compressing a strip takes longer than a pause lasts.
-constexpr Seconds kPatienceWithTwin{3};
+// A silent twin is waited for about as long as it would take to compress its strip, or until a pause is over.
+constexpr double kCompressedBytesPerS = 400e6;
+constexpr Seconds kLeastPatienceWithTwin{0.2}, kMostPatienceWithTwin{3};
 // Of a strip's entries. Ranks are foreseen only roughly, so most of its tiles must lie far from the diagonal.
 constexpr double kHopelessShare = 0.85;
 constexpr Index kFewestTilesToJudge = 24;
@@ -87,7 +88,12 @@ wire::MadeStrip Compressor::make(const wire::MakeStrip& request) {
   };
   const auto try_all = [&] {
     if (!request.has_twin()) return void(obtain(peers_.self()));
-    peers_.ask_any(std::array{WorkerId(request.twin()), peers_.self()}, {kPatienceWithTwin}, obtain).value();
+    const Seconds work(double(factors_.tiling().width(strip) * rows_.shape().row_size()) /
+                       kCompressedBytesPerS);
+    const Seconds patience = rows_.source().cut()
+                                 ? kMostPatienceWithTwin
+                                 : std::clamp(work, kLeastPatienceWithTwin, kMostPatienceWithTwin);
+    peers_.ask_any(std::array{WorkerId(request.twin()), peers_.self()}, {patience}, obtain).value();
   };
   const auto has_it = [&] { return factors_.strips.contains(strip); };
   const Status status = has_it() ? Status() : race({try_all, [&] { changed_.wait(has_it); }});

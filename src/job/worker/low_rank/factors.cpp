@@ -127,6 +127,7 @@ void Factors::describe(const wire::Fence& fence, wire::SurvivingState& surviving
   for (const auto& [number, patch] : fine.patches) held.add_patches(number);
   if (!fine.patches.empty()) *held.mutable_fine_layout() = fine.layout->encode();
   assign(held.mutable_links(), rounds->plan.digests());
+  held.set_groups(rounds->plan.groups());
   for (const auto& [task, items] : rounds->results) {
     if (task.kind != lu::skeleton::Kind::elimination) continue;
     held.add_group_factors(rounds->plan.number_of({task.level, task.group}));

@@ -271,7 +271,8 @@ With<wire::InputRead> Session::load(const wire::InputPass&, const Buffer&) {
 }
 
 void Session::adopt(const wire::AdoptAnalysis& request, const Buffer& payload) {
-  if (request.shared().size() == 0) return check_analysis();  // it is believed to have it
+  // With no bytes at all, it is believed to have it.
+  if (request.shared().size() == 0) return payload.empty() ? check_analysis() : compressor_.adopt(payload);
   compressor_.adopt(input().broadcast().receive(request.shared(), payload));
 }
 

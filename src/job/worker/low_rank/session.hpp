@@ -53,6 +53,7 @@ class Session final : public EpochSession {
     factors_->iterates.keep(job_id_, rhs_range, std::move(iterates));
   }
   Buffer iterates(RhsRange rhs_range) const { return factors_->iterates.find(job_id_, rhs_range); }
+  void await_scaling() override { compressor_.await_analysis(); }
   void note_solved() override { solved_ = true; }
 
  private:

@@ -27,6 +27,8 @@ class EpochSession {
   void on_loss(const Address& peer);
   // Just before it ends: the factors will serve only new load cases.
   virtual void note_solved() {}
+  // Before a product with A. The coordinator may not have waited for this worker to learn it.
+  virtual void await_scaling() {}
 
  protected:
   // `factors` must outlive the derived session's members.

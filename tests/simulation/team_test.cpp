@@ -1,0 +1,104 @@
+// A job's team: see docs/design.md#the-team.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/team_jobs.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+constexpr Index kTeam = 16;
+// Its clock is the simulation's. A wait for a silent worker would take over a second.
+constexpr Seconds kAboutTheSame{0.7};
+
+// Each worker of the team has a part.
+const System& dam() {
+  static const System system = [] {
+    Random rng(1);
+    const auto& family = *std::ranges::find(examples::catalogue(), "dam", &examples::Family::name);
+    return System(family, 2048, 1, rng);
+  }();
+  return system;
+}
+
+void play(Index workers, const std::function<void(Cluster&, TeamJobs&)>& body,
+          Index defer_parity_from_n = 16) {
+  spdlog::set_level(spdlog::level::off);
+  Scenario scenario = TeamJobs::scenario(1, workers);
+  scenario.settings.defer_parity_from_n = defer_parity_from_n;
+  Cluster cluster(scenario);
+  cluster.world().run([&] {
+    TeamJobs jobs(cluster, dam());
+    body(cluster, jobs);
+    cluster.on_event({});
+    cluster.world().shut_down();
+  });
+}
+
+world::Node& one_of(Cluster& cluster, const TeamJobs& jobs, const pb::Job& job, bool in_team) {
+  return **std::ranges::find_if(cluster.workers(), [&](const world::Node* worker) {
+    return (std::ranges::count(job.affinity().team(), worker->name()) > 0) == in_team &&
+           worker != &jobs.entrance() && worker->name() != job.coordinator();
+  });
+}
+
+TEST(Team, IsAllThatALoadCasesEpochCallsHoweverLargeTheCluster) {
+  for (const Index workers : {32, 96}) {
+    play(workers, [](Cluster&, TeamJobs& jobs) {
+      const TeamJobs::Outcome first = jobs.solve(), load_case = jobs.load_case();
+      EXPECT_EQ(first.job.affinity().team_size(), kTeam);
+      EXPECT_EQ(first.job.allocation_size(), kTeam);
+      EXPECT_TRUE(load_case.job.attempts(0).reused_factors());
+      for (const char* type : {"FindFactors", "Fence", "PrepareLowRank", "StartTeam"})
+        EXPECT_LE(load_case.requests.at(type), kTeam + 1) << type;
+    });
+  }
+}
+
+TEST(Team, GoesOnWithoutASilentMemberOrOutsider) {
+  for (const bool in_team : {false, true}) {
+    play(32, [=](Cluster& cluster, TeamJobs& jobs) {
+      world::Node& silent = one_of(cluster, jobs, jobs.solve().job, in_team);
+      const TeamJobs::Outcome healthy = jobs.load_case();
+      silent.pause();
+      const TeamJobs::Outcome outcome = jobs.load_case();
+      EXPECT_LT(outcome.answered, healthy.answered + kAboutTheSame);
+      EXPECT_LT(outcome.acknowledged, healthy.acknowledged + kAboutTheSame);
+      EXPECT_TRUE(outcome.job.attempts(0).reused_factors());
+      silent.resume();
+      EXPECT_TRUE(jobs.load_case().job.recoveries().empty());
+    });
+  }
+}
+
+TEST(Team, LeavesALoadCaseItsAcknowledgementThoughAWholeCopyIsOutOfSight) {
+  const auto body = [](Cluster& cluster, TeamJobs& jobs) {
+    world::Node& silent = one_of(cluster, jobs, jobs.solve().job, /*in_team=*/false);
+    const Seconds healthy = jobs.load_case().acknowledged;
+    silent.pause();
+    EXPECT_LT(jobs.load_case().acknowledged, healthy + kAboutTheSame);
+    silent.resume();
+  };
+  play(kTeam, body, /*defer_parity_from_n=*/1'000'000);
+}
+
+TEST(Team, ReadsFromParityWhatBothTwinsHaveLost) {
+  play(32, [](Cluster& cluster, TeamJobs& jobs) {
+    const pb::Job job = jobs.solve().job;
+    store::Store& store = cluster.process(jobs.entrance())->store();
+    std::vector<std::string> pair;
+    cluster.world().node(jobs.entrance().name()).run([&] {
+      for (const store::Holding& part : std::vector(store.inventory(job.matrix().bucket()).value())) {
+        if (std::ranges::count(part.holders, jobs.entrance().name()) == 0 &&
+            std::ranges::count(part.holders, job.coordinator()) == 0)
+          pair = part.holders;
+      }
+    });
+    ASSERT_EQ(pair.size(), 2u);
+    for (const std::string& name : pair) cluster.world().node(name).wipe();
+    EXPECT_EQ(jobs.load_case().job.state(), pb::SOLVED);
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::simulation
