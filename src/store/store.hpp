@@ -78,8 +78,8 @@ class Store {
   Glimpse glimpse(const std::string& bucket, const Suffice& suffice = {});
   // The same, asking only the named workers, and giving each the whole failure timeout to answer.
   Result<std::vector<Holding>> inventory(const std::string& bucket, const std::vector<std::string>& workers);
-  // Likewise, but it ends once blocks 0 to `count` - 1 are each seen whole. A twin that is silent then is
-  // taken to have what its pair has, and is listed among the holders.
+  // Likewise, but it ends once blocks 0 to `count` - 1 are each seen whole. If they lie in pairs, a silent
+  // twin is taken to have what its pair has, and is listed among the holders.
   std::vector<Holding> locate(const std::string& bucket, const std::vector<std::string>& workers,
                               Index count);
   // Of all workers. The silent get the whole failure timeout, unless what the others hold would `suffice`.

@@ -122,13 +122,18 @@ std::vector<Holding> Store::locate(const std::string& bucket, const std::vector<
   if (!has_all) return located;
   const std::vector<Member>& all = found.cluster_map->workers();
   const Pairs pairs(bucket, all);
-  std::map<std::string, std::string> silent_twins;
+  std::map<std::string, std::string> twins, silent_twins;
   for (Index worker = 0; worker < std::ssize(all); ++worker) {
     const Index twin = pairs.twin_of(worker);
-    if (twin >= 0 && pairs.twin_of(twin) == worker && !found.answered.contains(all[twin].name) &&
-        std::ranges::count(workers, all[twin].name) > 0)
-      silent_twins[all[worker].name] = all[twin].name;
+    if (twin < 0 || pairs.twin_of(twin) != worker || std::ranges::count(workers, all[twin].name) == 0)
+      continue;
+    (found.answered.contains(all[twin].name) ? twins : silent_twins)[all[worker].name] = all[twin].name;
   }
+  Index in_pairs = 0;  // less those that are not
+  for (const Holding& holding : located) {
+    if (holding.holders.size() > 1) in_pairs += twins[holding.holders[0]] == holding.holders[1] ? 1 : -1;
+  }
+  if (in_pairs < 0) return located;
   for (Holding& holding : located) {
     std::vector<std::string>& holders = holding.holders;
     if (holders.size() != 1 || !silent_twins.contains(holders.front())) continue;

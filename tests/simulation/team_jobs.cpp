@@ -103,7 +103,11 @@ TeamJobs::Outcome TeamJobs::follow(const std::string& id, const System& system,
         cluster_.ask(entrance(), [=](node::Worker& worker) { return worker.jobs().status(id, kLongPoll); })
             ->job;
   const auto fetch = [=](node::Worker& worker) {
-    return capture([&] { return worker.jobs().result(worker.jobs().solved_job(id).value()).value(); });
+    return capture([&] {
+      Buffer x;
+      const pb::Job solved = worker.jobs().solved_job(id, &x).value();
+      return x.empty() ? worker.jobs().result(solved).value() : x;
+    });
   };
   const Buffer x = cluster_.ask(entrance(), fetch).value();
   outcome.answered = now() - began;

@@ -140,7 +140,7 @@ class Coordinator {
     const auto may_hurry = [&] {
       return may_hurry_ && !carried_.fault && may_begin_in_haste(job_journal, services_.settings);
     };
-    carried_.exclusions.only = may_hurry() ? team_of(job) : std::set<std::string>();
+    carried_.exclusions.only = may_hurry() ? team_of(job, services_.directory) : std::set<std::string>();
     if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal, may_hurry());
     if (job.state() != pb::RUNNING) return;
     const bool in_haste = may_hurry();
@@ -179,10 +179,7 @@ class Coordinator {
     const Instant located = now();
     WorkerGroup& worker_group = *responders;
     const bool has_guessed = !carried_.exclusions.only.empty() || worker_group.has_late_members();
-    const auto is_unheld = [](const wire::StoredBlock& part) {
-      return !part.digest().empty() && part.holders().empty();
-    };
-    if (!carried_.exclusions.only.empty() && std::ranges::any_of(parts.value(), is_unheld))
+    if (!carried_.exclusions.only.empty() && std::ranges::any_of(parts.value(), lacks_holder))
       return give_up_haste();
     if (await_lost_parts(services_, job_journal, worker_group, carried_.exclusions, parts.value()) !=
         Wait::over)

@@ -1,6 +1,7 @@
 #include "job/coordinator/haste.hpp"
 
 #include "job/protocol/fine_layout.hpp"
+#include "matrix/models/models.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::job {
@@ -33,13 +34,24 @@ bool may_begin_in_haste(JobJournal& job_journal, const Settings& settings) {
          pb::LOW_RANK;
 }
 
-std::set<std::string> team_of(const pb::Job& job) {
+std::set<std::string> team_of(const pb::Job& job, const Directory& directory) {
   const auto& given = job.has_reserved_for() ? job.allocation() : job.low_rank_allocation().workers();
   // A patch may borrow factors from anywhere.
-  if (given.empty() || job.affinity().team().empty() || job.matrix().has_patched()) return {};
+  if (given.empty() || job.matrix().has_patched()) return {};
   std::set<std::string> team(given.begin(), given.end());
+  if (job.matrix().has_computed()) {
+    const auto is_unable = [&](const Member& worker) {
+      return !matrix::may_run(worker, job.matrix().computed());
+    };
+    return std::ranges::any_of(directory.workers(), is_unable) ? std::set<std::string>() : team;
+  }
+  if (job.affinity().team().empty()) return {};
   team.insert(job.affinity().team().begin(), job.affinity().team().end());
   return team;
+}
+
+bool lacks_holder(const wire::StoredBlock& block) {
+  return !block.digest().empty() && block.holders().empty();
 }
 
 AnswersSuffice when_answers_suffice(JobJournal& job_journal) {

@@ -12,7 +12,10 @@ namespace farsolve::job {
 bool may_begin_in_haste(JobJournal& job_journal, const Settings& settings);
 
 // Those that have its matrix, and those that the queue has given it. None stands for all.
-std::set<std::string> team_of(const pb::Job& job);
+std::set<std::string> team_of(const pb::Job& job, const Directory& directory);
+
+// Then it may lie outside the team.
+bool lacks_holder(const wire::StoredBlock& block);
 
 // A new attempt needs nothing that workers have. Earlier factors must be whole among those that answer.
 AnswersSuffice when_answers_suffice(JobJournal& job_journal);

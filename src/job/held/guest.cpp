@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "job/coordinator/dense/dense_run.hpp"
 #include "job/coordinator/earlier_factors.hpp"
+#include "job/coordinator/haste.hpp"
 #include "job/coordinator/low_rank/run.hpp"
 #include "job/group/rounding.hpp"
 #include "job/protocol/guests.hpp"
@@ -60,6 +61,7 @@ void Guest::host_epoch() {
       race({[&] { run_epoch(job); }, [&] { referee_.watch(job); }, [this] { await_idleness_or_stall(); }});
   if (!ending)
     JobLog{job_.id()}.info("A solve on its held factors was interrupted: {}", ending.error().message);
+  may_hurry_ = ending.ok();
   if (const auto ticket = std::exchange(ticket_, nullptr))
     ticket->outcome = ending ? error(Code::unavailable, "its epoch has ended") : ending.error();
   has_epoch_ = false;
@@ -99,6 +101,9 @@ void Guest::run_epoch(pb::Job guest) {
   const std::shared_ptr<void> remember(nullptr, [&](void*) { exclusions_ = carried.exclusions; });
   carried.serve_guest = std::bind_front(&Guest::serve, this);
 
+  const bool in_haste = may_hurry_ && job_.attempts().rbegin()->method() == pb::LOW_RANK;
+  carried.exclusions.only = in_haste ? team_of(job_, services_.directory) : std::set<std::string>();
+  const Exclusions for_parts = carried.exclusions;
   std::optional<WorkerGroup> worker_group;
   const auto gather_workers = [&] {
     const auto adopt = [&](const wire::FoundFactors& found) {
@@ -107,18 +112,23 @@ void Guest::run_epoch(pb::Job guest) {
     if (std::ranges::none_of(
             find_earlier_factors(services_, job, carried, job_.attempts().rbegin()->scales()), adopt))
       throw Failure(error(Code::failed, "the workers no longer have all of the factors"));
+    const bool may_be_late = in_haste && may_begin_in_haste(job_journal, services_.settings);
     worker_group.emplace(
-        WorkerGroup::form(services_, fence_for(job_journal), carried.exclusions, carried.adaptive_timeout));
+        WorkerGroup::form(services_, fence_for(job_journal), carried.exclusions, carried.adaptive_timeout,
+                          may_be_late ? when_answers_suffice(job_journal) : AnswersSuffice()));
   };
   std::vector<wire::StoredBlock> parts;
   pb::PatchHolders patch_holders;
   side_by_side(gather_workers, [&] {
-    parts = locate_blocks(services_, job_, carried.exclusions);
+    parts = locate_blocks(services_, job_, for_parts, in_haste);
     if (job.matrix().has_patched()) patch_holders = matrix::locate_patches(services_.store, job_.matrix());
   });
+  if (!for_parts.only.empty() && std::ranges::any_of(parts, lacks_holder))
+    throw Failure(error(Code::unavailable, "some of its matrix has left its team"));
   referee_.keep_to_fit(job, *worker_group);
   const Input input(services_, job, std::move(parts), *worker_group, patch_holders);
   worker_group->confine_to({job.allocation().begin(), job.allocation().end()});
+  spare_late_members(*worker_group);
   keep_to_rounding(*worker_group, job_journal.attempt());
   worker_group->release_bystanders(input.keepers());
   if (job_journal.attempt().has_borrowed()) leaves_at_ = now() + kLongestStayIfCorrected;

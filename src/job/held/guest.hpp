@@ -38,7 +38,8 @@ class Guest : public std::enable_shared_from_this<Guest> {
   Semaphore turn_{1};
   std::shared_ptr<Ticket> ticket_;  // that waits for its outcome
   bool has_epoch_ = false;
-  Instant leaves_at_;  // from then on, the epoch ends before the next request
+  bool may_hurry_ = true;  // unless the last epoch failed: see haste.hpp
+  Instant leaves_at_;      // from then on, the epoch ends before the next request
   Signal changed_;
 };
 

@@ -226,8 +226,8 @@ std::set<WorkerId> DistributedMatrix::dispensable_among_silent() const {
 void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& run, bool may_pass_silent) {
   may_pass_silent &= shape_.n * shape_.n * entry_bytes(shape_.dtype) <= kReadInAPause * peers_.size();
   const Instant last_restart = now() + kLongestRestarting;
+  std::set<WorkerId> silent;
   for (bool done = false; !done;) {
-    const std::set<WorkerId> silent = may_pass_silent ? dispensable_among_silent() : std::set<WorkerId>();
     const Deal deal = deal_without(silent);
     const auto add_up = [&] {
       const Status status = capture([&] { run(deal); });
@@ -245,6 +245,7 @@ void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& ru
     };
     race({add_up, [&] { peers_.await_loss_among(std::views::keys(deal)); }, await_silence}).value();
     if (!done) probe("solve.repeated_adjoint_pass");
+    if (may_pass_silent) silent = dispensable_among_silent();
   }
 }
 

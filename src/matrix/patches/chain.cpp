@@ -9,6 +9,8 @@
 namespace farsolve::matrix {
 namespace {
 
+// An inventory of one bucket need not wait for workers that pause.
+constexpr int kMostAskedSingly = 4;
 constexpr Index kListingsAtOnce = 16;
 constexpr Index kMostPartsOfSmall = 64;
 // Factors that are further back would not be worth correcting.
@@ -54,15 +56,24 @@ std::vector<std::vector<store::Holding>> take_inventories(store::Store& store,
   std::vector<Index> small, large;
   for (const pb::MatrixPatch& patch : matrix.patched().patches()) {
     const store::BlockId last = listing_block(matrix, patch);
-    (last.index <= kMostPartsOfSmall ? small : large).push_back(std::ssize(buckets));
+    const bool is_long = matrix.patched().patches_size() > kMostAskedSingly;
+    (is_long && last.index <= kMostPartsOfSmall ? small : large).push_back(std::ssize(buckets));
     buckets.push_back(last.bucket);
   }
   for (const Index i : small) of_small.push_back(buckets[i]);
   std::vector<std::vector<store::Holding>> all(buckets.size());
   const Index rounds = std::ssize(large) + !small.empty();
   for_each_index(rounds, kListingsAtOnce, [&](Index round) {
-    if (round < std::ssize(large))
-      return void(all[large[round]] = store.inventory(buckets[large[round]]).value());
+    if (round < std::ssize(large)) {
+      const store::BlockId last = listing_block(matrix, matrix.patched().patches(int(large[round])));
+      const auto has_each = [&](const std::vector<store::Holding>& holdings) {
+        Index next = 0;
+        for (const store::Holding& holding : holdings)
+          next += holding.id.index == next && !holding.holders.empty();
+        return next > last.index;
+      };
+      return void(all[large[round]] = store.inventory_until(last.bucket, has_each).holdings);
+    }
     auto found = store.quorum_inventories(of_small, {}).value();
     for (std::size_t k = 0; k < small.size(); ++k) all[small[k]] = std::move(found[k]);
   }).value();

@@ -443,7 +443,8 @@ HttpReply Api::erase(const HttpRequest& request) {
 
 HttpReply Api::result(const HttpRequest& request) {
   const std::string id = readable_job(request);
-  const auto solved = worker_.jobs().solved_job(id);
+  Buffer small_x;
+  const auto solved = worker_.jobs().solved_job(id, &small_x);
   if (!solved && solved.error().code == Code::failed) check_input(request, worker_.jobs().status(id)->job);
   const pb::Job job = solved.value();
   check_result_is_meant(worker_.etcd(), request, job);
@@ -452,7 +453,7 @@ HttpReply Api::result(const HttpRequest& request) {
   const bool is_partial = request.range_from && *request.range_from < size;
   const Bytes from = is_partial ? *request.range_from : 0, skipped = from % Jobs::kResultPieceSize;
   Index piece = from / Jobs::kResultPieceSize;
-  const Buffer first = worker_.jobs().result(job, piece).value();
+  const Buffer first = small_x.empty() ? worker_.jobs().result(job, piece).value() : small_x;
   HttpReply reply{200, "application/octet-stream", first.slice(skipped, first.size() - skipped), permit};
   if (is_partial)
     reply.status = 206,

@@ -16,6 +16,7 @@ constexpr Index kRecordsAtOnce = 16;
 constexpr Index kAmplePages = 1024;
 // By all workers together, if a client waits at each, until there is news of the job.
 constexpr double kPollsPerSecond = 512;
+constexpr Bytes kSmallResult = 2 * kMiB;
 constexpr Seconds kLeastPoll{0.02};
 constexpr double kUsesReadPerSecond = 5000;
 
@@ -302,9 +303,18 @@ Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bo
   });
 }
 
-Result<pb::Job> Jobs::solved_job(const std::string& id) {
+Result<pb::Job> Jobs::solved_job(const std::string& id, Buffer* small_x) {
   return capture([&] {
+    const auto hint = small_x ? table_.recall(id) : pb::Job();
+    Result<Buffer> x = Buffer();
+    Scope reading;
+    if (hint && hint->state() == pb::SOLVED && hint->result().size() <= kSmallResult)
+      reading.spawn([&] { x = result(hint.value()); });
     const pb::Job job = shown(confirmed(id).value());
+    if (job.state() == pb::SOLVED && small_x && hint && hint->result_sha256() == job.result_sha256()) {
+      reading.join();
+      if (x) *small_x = x.value();
+    }
     if (job.state() == pb::SOLVED) return job;
     if (!has_ended(job.state())) throw Failure(error(Code::unavailable, "job {} has not finished yet", id));
     throw Failure(error(Code::failed, "job {} has no result: {}", id, job.reason()));

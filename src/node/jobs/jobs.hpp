@@ -84,7 +84,8 @@ class Jobs {
   Result<pb::Job> confirmed(const std::string& id);
 
   // Fails with unavailable if the job has not ended, and with failed if it has no result.
-  Result<pb::Job> solved_job(const std::string& id);
+  // A small x is read meanwhile, into `small_x`. That stays empty if it was not.
+  Result<pb::Job> solved_job(const std::string& id, Buffer* small_x = nullptr);
   // One piece of x, checked against the digests in the job. All but the last have kResultPieceSize.
   Result<Buffer> result(const pb::Job& solved, Index piece = 0);
 

@@ -23,7 +23,7 @@ constexpr Index kDiskPerShare = 4, kMemoryPerShare = 2;
 // The model of a team's time, from the last byte to the answer: journal/3790. It has the work that the homes
 // share, and a cost for each of them: both twins of a pair may pause in one of about ten phases.
 constexpr Seconds kCpuPerRawByte{6e-9};      // ordering, compressing and refining
-constexpr Seconds kCpuPerDecodedByte{2e-9};  // four times, at 2 GB/s
+constexpr Seconds kCpuPerDecodedByte{7e-9};  // four times, at 600 MB/s
 constexpr Seconds kCostOfWorker{0.025};
 constexpr Bytes kUsualCodingGain = 4;
 // A job may take so much longer for leaving workers to other jobs.

@@ -7,7 +7,8 @@
 
 namespace farsolve::store {
 
-// Whether the second copies of a bucket's blocks go to their homes' twins. Those of other buckets are spread.
+// Whether the second copies of a bucket's blocks may go to their homes' twins. Those of other buckets are
+// spread.
 inline bool has_pairs(std::string_view bucket) { return bucket.starts_with("matrix."); }
 
 // The workers, paired up for one bucket. A worker's *twin* is at another site, and gets the second copy of

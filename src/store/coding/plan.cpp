@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/coding/block_name.hpp"
 #include "store/coding/pairs.hpp"
 
 namespace farsolve::store {
@@ -102,12 +103,22 @@ class Planner {
     return select(workers, [&](const Member& worker) { return !spared.contains(worker.name); });
   }
 
-  // Whoever stands in for a twin gets all of that holder's blocks too.
+  // Raw rows that get their parity as they arrive lie on no team. Their copies are spread, which fills small
+  // disks more evenly, and lets many workers share a late one's reading.
+  bool goes_to_twin() const {
+    return has_pairs(request_.block.bucket) &&
+           !(is_raw() && request_.purpose == Purpose::put && held_.copies.empty());
+  }
+
+  bool is_raw() const { return request_.block.digest.size() <= kDigestSize; }
+
+  // A strip is read whole, so one worker stands in for a twin with all of its slabs. Many share its raw rows.
   const Member* twin_of(const Member& holder, const Workers& candidates) const {
     const std::vector<Member>& workers = cluster_map_.workers();
     const Index twin = Pairs(request_.block.bucket, workers).twin_of(&holder - workers.data());
     if (twin >= 0 && std::ranges::count(candidates, &workers[twin]) > 0 && request_.usable(workers[twin]))
       return &workers[twin];
+    if (is_raw()) return nullptr;
     PlanRequest for_all = request_;
     for_all.block.index = cluster_map_.usual_number(holder);
     return choose(for_all, those_that_read(candidates), kRootOfTwo);
@@ -128,8 +139,7 @@ class Planner {
       const Member* worker =
           has_home ? nullptr : choose(request_, preferred.empty() ? at_home : preferred, kGoldenRatio);
       const std::uint64_t irrational = has_home ? kRootOfTwo : kGoldenRatio;
-      if (!worker && !holders_.empty() && has_pairs(request_.block.bucket))
-        worker = twin_of(*holders_.front(), candidates);
+      if (!worker && !holders_.empty() && goes_to_twin()) worker = twin_of(*holders_.front(), candidates);
       if (!worker) worker = choose(request_, those_that_read(candidates), irrational);
       if (!worker) worker = choose(request_, candidates, irrational);
       if (!worker) return false;

@@ -46,14 +46,17 @@ void PartMender::run() {
       watchers.spawn([this, worker] { watch(worker); });
     await_missing();
     found_.clear();
+    if (!outsider_) {
+      probe("low_rank.got_parts_again");
+      JobLog{job_.id(), job_.epoch()}.info("The lost parts are back, after {:.2f} s",
+                                           (now() - began).count());
+    }
     std::ignore = capture([this] { request_.withdraw(); });
     job_.clear_reason();
     if (outsider_) {
       if (exclusions_.recalled.insert(*outsider_).second) exclusions_.absent.erase(*outsider_);
       throw Failure(error(Code::unavailable, "{} is back, with parts of A that no other has", *outsider_));
     }
-    probe("low_rank.got_parts_again");
-    JobLog{job_.id(), job_.epoch()}.info("The lost parts are back, after {:.2f} s", (now() - began).count());
   }
 }
 

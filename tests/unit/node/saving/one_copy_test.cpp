@@ -93,20 +93,23 @@ class OneCopy : public testing::Test {
   std::map<std::string, std::int64_t> before = probe_counts();
 };
 
-TEST_F(OneCopy, IdleWorkersSendEachSecondCopyOnceAndEvenlyToTheOtherSites) {
+TEST_F(OneCopy, IdleWorkersSendEachSecondCopyOnceAndAllToTheirTwins) {
   system = System("job", 2560, 1, "dam");
   for (Part& part : system.parts) part.home = part.index % 2 == 0 ? "b1" : "b2";
   take_second_copies();
   cluster.run([&] {
     send(system.parts);
     sleep_for(Seconds(60));
-    std::map<char, double> share;
+    std::map<std::string, std::set<std::string>> twins;
     for (const store::Holding& holding : holdings()) {
       ASSERT_EQ(holding.holders.size(), 2u);
       EXPECT_EQ(holding.holders[0], system.parts[holding.id.index].home);
-      share[holding.holders[1][0]] += 1.0 / double(system.parts.size());
+      EXPECT_NE(holding.holders[1][0], 'b');
+      twins[holding.holders[0]].insert(holding.holders[1]);
     }
-    for (const char site : {'a', 'c', 'd'}) EXPECT_NEAR(share[site], 1.0 / 3, 0.05) << site;
+    EXPECT_EQ(twins["b1"].size(), 1u);
+    EXPECT_EQ(twins["b2"].size(), 1u);
+    EXPECT_NE(twins["b1"], twins["b2"]);
   });
   EXPECT_EQ(passes("store.second_copy_sent"), std::ssize(system.parts));
 }

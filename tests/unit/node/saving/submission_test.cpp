@@ -200,7 +200,7 @@ TEST(Homes, OfStripsAreWholePairsAndTheTwinStandsIn) {
   const TeamMatrix matrix = in_strips("matrix.1", 490, 500'000'000'000);
   const store::Pairs pairs(matrix.bucket, workers);
   const std::vector<Index> homes = deal_to_team(workers, matrix, {});
-  EXPECT_EQ(ceil_div(matrix.units, std::ssize(homes)), 3);
+  EXPECT_EQ(ceil_div(matrix.units, std::ssize(homes)), 2);
   for (const Index home : homes) EXPECT_EQ(std::ranges::count(homes, pairs.twin_of(home)), 1);
   EXPECT_EQ(deal_to_team(workers, matrix, {.team_workers = 300}).size(), 300u);
 

@@ -47,14 +47,14 @@ TEST(Pairs, OfATeamAreMutualAndJoinAllSitesWithEachOther) {
   EXPECT_EQ(links.size(), 12u);
 }
 
-TEST(Pairs, GetAllSecondCopiesOfAHomeOnOneWorkerEvenIfItsTwinIsDown) {
+TEST(Pairs, GetAllSlabsOfAHomeOnOneWorkerEvenIfItsTwinIsDown) {
   std::vector<Member> workers = in_sites({8, 8, 8, 8});
   const auto second_holders = [&] {
     const ClusterMap cluster_map(workers);
     std::set<std::string> holders;
     for (Index index = 0; index < 50; ++index) {
-      const PlanRequest request{
-          {"matrix.1", index, "digest"}, kMiB, "site0", [](const Member&) { return true; }, "w0003"};
+      const PlanRequest request{{"matrix.1", index, Digest(96, 's')}, kMiB,    "site0",
+                                [](const Member&) { return true; },   "w0003", Purpose::copies};
       holders.insert(plan(request, {}, cluster_map)->at(1).worker->name);
     }
     return holders;
