@@ -2,6 +2,7 @@
 #include "numeric/refinement/corrector.hpp"
 
 #include "core/probe.hpp"
+#include "numeric/refinement/refinement.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -25,6 +26,10 @@ constexpr Index kMostStalls = 2;
 // With tight factors: a direction is a soft motion if it is so much longer than its image, and so many are
 // renewed or parked. See renew().
 constexpr double kSoftLength = 1e7;
+// They are sought with so many random loads, down to this share of those. A random load has about 1/√n in
+// each.
+constexpr Index kSeekers = 8;
+constexpr double kSoughtResidual = 1e-5;
 constexpr Index kMostRenewed = 16, kMostRenewals = 3;
 // That a correction aims at, if it iterates on the stored matrix.
 constexpr double kAccuracyWithoutCopy = 1e-9;
@@ -339,6 +344,30 @@ bool Corrector<E>::renew_soft_motions() {
   return found;
 }
 
+// One column finds one soft motion in a few steps, and a step costs little more for a wide block, which finds
+// all of a body's at once.
+template <Entry E>
+void Corrector<E>::seek_soft_motions(std::span<const Request> of_loads) {
+  const Index n = system_.n(), width = std::min({kSeekers, n, capacity_});
+  const Vector<E> random = random_vector<E>(n * width, system_.seed + 1);
+  const auto demand = [n](double) -> IsEnough {
+    return [n](std::span<const E> left, std::span<const E>) {
+      return norm2<E>(left) <= kSoughtResidual * std::sqrt(double(n));
+    };
+  };
+  std::optional<Cycle> cycle;
+  begin(cycle, {random.data(), n, width, n}, std::vector(width, Request{0, demand}));
+  while (!cycle->is_over()) step(*cycle);
+  cycle.reset();
+  const Directions<E>& found = groups_.at(0).directions;
+  const Matrix<E> motions = found.longest_ones(found.longest() > kSoftLength ? kMostRenewed : 0);
+  groups_.clear();
+  for (const Request& request : of_loads) {
+    const auto [group, is_new] = groups_.try_emplace(request.place / group_width_, n, capacity_);
+    if (is_new) renew(group->second, Matrix<E>::copy_of(motions));
+  }
+}
+
 // Finding the soft motions takes a dozen steps, and the verdict turns to and fro.
 template <Entry E>
 void Corrector<E>::turn_to(Op op) {
@@ -380,6 +409,7 @@ Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const 
                                 std::optional<double> check_at) {
   if (!(was_fine_ = has_hope_)) return solve(op, residuals);
   turn_to(op);
+  if (system_.is_tight() && !system_.ties && groups_.empty()) seek_soft_motions(requests), was_fine_ = true;
   std::optional<Cycle> cycle;
   begin(cycle, residuals, requests);
   while (check_at && !cycle->has_fallen_to(*check_at)) step(*cycle);

@@ -67,6 +67,7 @@ class Corrector {
   void begin(std::optional<Cycle>& cycle, View<const E> residuals, std::span<const Request> requests);
   void step(Cycle& cycle);
   void turn_to(Op op);
+  void seek_soft_motions(std::span<const Request> of_loads);
   void renew(Group& group, View<E> motions);
   bool renew_soft_motions();
   void finish_beside_a_pass(std::optional<Cycle>& cycle, View<const E> residuals,

@@ -40,11 +40,12 @@ double proven_condition(const Refinement<E>& probe) {
   return condition;
 }
 
-// The first correction does not count: ties may magnify the copy's error in it.
+// The first correction does not count: ties may magnify the copy's error in it. Nor does the last, which does
+// no more than reach the target.
 template <Entry E>
 bool stood_still(const Refinement<E>& probe) {
   const auto gains_little = [](const RefinementStep& before, const RefinementStep& after) {
-    return after.errors.size > before.errors.size / 2;
+    return after.errors.size > std::max(before.errors.size / 2, kProbeGoal.target);
   };
   return std::adjacent_find(probe.steps().begin() + 1, probe.steps().end(), gains_little) !=
          probe.steps().end();
