@@ -38,3 +38,27 @@ Tighter factors do not pay. At n = 20,000, a tolerance of 1e-5 in place of 1e-4 
 | singular | 24 | 22 | 2 | 0 |
 
 Before, low rank solved 22. The two x never differ by over 0.08 of their estimates together, and the same draws have warnings. Solved ones take 14 passes at most, in both attempts, and took up to 75. Twelve of 16 floating bodies are refused in 4 passes instead of 5, and the others in as many as before.
+
+**New models**: six new seeds of ten families, by `solve --here` at n = 16,000. **All 60 stayed compressed, and 57 took at most 12 passes**, counting both attempts.
+
+| family | passes |
+|---|---|
+| `coil`, `cracks`, `layers`, `raft`, `shell-roof` | 3 to 5 |
+| `bearing`, `contact-springs` | 6 to 10 |
+| `unmatched-ties` | 5 to 8 |
+| `springs-1e-10` | 12, and once 13 |
+| `penalty-ties` | 9 or 10, and twice 60 and 74 |
+
+Those two had conditions of 3e12 and 7e13. Refinement stalled just short of full accuracy, and began again on the stored matrix. Tight ties now give way there too: 20 and 19 passes, in about the same CPU time. Eleven or twelve of them go by before the first attempt gives up.
+
+**Time**, in user CPU-seconds for seed 31, one run each, with the making of the example. The aim was three times `dam`'s.
+
+| n = 16,000 | before, seed 1 | now | over `dam` |
+|---|---|---|---|
+| `dam` | 6.9, seed 31 | 7.1 | |
+| `unmatched-ties` | 43.5, dense | 20.3 | 2.9 |
+| `springs-1e-10` | 49.9, dense | 28.8 | 4.1 |
+
+Making the example is about a third of `dam`'s time, so the ratios of the solves alone are higher. In a profile of `springs-1e-10`, unpacking the copy took over a quarter of the time. The rung has not run at the full size, or on separate machines.
+
+**What remains.** Under n = 20,000 a cluster makes no fine copy for FP32 factors, so tight ties still iterate on the stored matrix there. A floating body whose entries have errors near 2e-13 may be proven only to 7e15, and then goes dense as before.

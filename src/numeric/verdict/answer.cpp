@@ -551,10 +551,11 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   Answer<E> answer = search.emplace(counted, look, b).run();
   const bool deserves_patience =
       system.rough && !counted.fine && (system.ties || system.n() >= kWorthPatience);
-  // A soft motion has been proven, which tight factors take far fewer passes to judge. They in turn may make
-  // so much of a null vector that only plain steps show it for one.
+  // Tight factors take far fewer passes over a soft motion that has been proven, or over ties that outdo the
+  // copy. They in turn may make so much of a null vector that only plain steps show it for one.
   const bool is_soft = answer.verdict == Verdict::ill_conditioned;
-  if (is_soft && system.may_give_way && answer.condition_estimate < kDoubtfulCondition) {
+  const bool has_tight_ties = system.ties && system.ties->magnification >= kTightTies;
+  if (system.may_give_way && copy_may_be_to_blame(answer) && (is_soft || (has_tight_ties && system.fine))) {
     answer.verdict = Verdict::too_soft, answer.reason = kTooSoft;
   } else if ((system.fine || deserves_patience) &&
              (copy_may_be_to_blame(answer) || (is_soft && system.is_tight()))) {
