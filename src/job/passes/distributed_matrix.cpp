@@ -21,7 +21,7 @@ using numeric::View;
 constexpr Seconds kTimeToGiveUp{1};
 // See sum_over_rows().
 constexpr Seconds kSilent{0.1}, kLongestRestarting{0.7};
-constexpr Bytes kReadInAPause = 2 * kGiB;
+constexpr Bytes kReadInAPause = 512 * kMiB;  // a twin decodes a strip twice for its scales
 // Of the median pace. With fewer readers, the others would have too much to read from their disks.
 constexpr double kSlowPace = 0.7;
 constexpr Index kFewestToRelieveSome = 48;

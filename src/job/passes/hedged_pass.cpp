@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "farsolve/helpers.pb.h"
+#include "matrix/sources/part_blocks.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -24,8 +25,10 @@ constexpr Index kPartsPerSubstitute = 2, kTurnsOfSubstitutes = 4, kPartsPerLastO
 // Off. It asks a reader's twin at the start, and not once the reader is late. That doubles the reading, and
 // gained nothing under pauses (journal/3791). Turn it on where passes take no time and round trips are long.
 constexpr bool kAsksTwinsAtOnce = false;
-// A reader that was late, and has not answered a ping since, is still paused. Its twin is asked first.
+// A reader that was late, and has not answered a ping since, is still paused. Its twin is asked first,
+// unless reading its share would take longer than the pause: if it has more parts than these, or strips.
 constexpr Seconds kSilent{0.1};
+constexpr Index kFewParts = 32;
 // Of a late reader's parts, so many for each that is open, and it is asked for those again.
 constexpr Index kPartsPerAskedAgain = 4;
 // Beyond twice the time of half of the parts.
@@ -38,6 +41,8 @@ class HedgedPass {
       : peers_(peers), parts_(parts), common_(common), tree_(tree), take_(take) {
     for (Index part = 0; part < std::ssize(parts); ++part) {
       std::vector<WorkerId>& readers = open_[part].unasked = parts[part].readers;
+      if (std::ssize(parts) > kFewParts * peers.size() || matrix::is_strip(parts[part].block.digest()))
+        continue;
       std::ranges::stable_partition(readers,
                                     [&](WorkerId worker) { return peers.silence(worker) < kSilent; });
     }
