@@ -362,3 +362,9 @@
 - 3860 [Repair waits for a planned stop, until any other fault](3860-repair-waits-for-a-planned-stop.md)
 - 3771 [One decoding a round](3771-one-decoding-a-round.md)
 - 3890 [A function of blocks is a source of rows in any order](3890-blocks-are-rows-in-any-order.md)
+- 3750 [A strip is read only by tiles, in the stored order](3750-a-strip-is-read-only-by-tiles.md)
+- 3790 [A matrix lies on a team of pairs](3790-a-team-of-pairs.md)
+- 3791 [An epoch begins in haste](3791-an-epoch-in-haste.md)
+- 3792 [What the triangular solves wait for](3792-what-the-triangular-solves-wait-for.md)
+- 3830 [Penalties between unmatched meshes stay compressed, in FP64](3830-penalties-between-unmatched-meshes-stay-compressed.md)
+- 3831 [Soft motions get a copy that shows them](3831-soft-motions-get-a-copy-that-shows-them.md)
