@@ -43,7 +43,7 @@ From the commit to the answer, `dam` of 24,000 (4.6 GB), in seconds on those fou
 | rounds and root | 3.5, 3.1 | | no pass over A |
 | refining | 7.9, 8.6 | 2.4 | three decodings, without the triangular solves and fine products |
 
-Compressing is far from its floor. That build still decoded a strip about seven times for it, which has since been mended: see journal/3770 and what follows it.
+Compressing is far from its floor. That build still decoded a strip about seven times for it, which has since been mended: see journal/3771.
 
 ## The dense method
 
