@@ -81,3 +81,7 @@ It showed four things that one machine had not.
 - **The scales that were found on arrival did not serve,** so every strip was decoded for them again: 16 s.
 - **A strip was decoded for nearly every request** of the compressors, and not once a round.
 - **A pass now costs decoding,** 11 to 15 s against 4, and its tail is the slower machines with the most strips. The solve, 162 s, was slower than the raw one.
+
+### On the team, with those mended
+
+**The questions.** Do the four mends hold at this size, and what is the wait behind an office's line of 1 Gbit/s? What does a load case take? Both need the same 256 machines.
