@@ -1166,6 +1166,7 @@ components:
         takes_parts: {type: boolean, description: "The job is uploading, or is committed and has lost some of its input."}
         takes_slabs: {type: boolean, description: "A may come coded. False before an upgrade is finished, after pieces, and for a job that was committed with raw parts."}
         cut_sha256: {type: string, description: "Only if the run's upload, or the committed job, has a cut."}
+        cut_key: {type: string, description: "Only for a committed job that has a cut: the id under which its matrix came, which our clients make the cut's key. With it they can make a lost cut again."}
         job: {$ref: "#/components/schemas/Job"}
         n: {type: integer}
         dtype: {$ref: "#/components/schemas/Dtype"}

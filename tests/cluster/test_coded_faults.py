@@ -1,7 +1,7 @@
 """Slabs that are lost before the acknowledgement are sent again, and none is lost after it."""
 
 import pytest
-from common import Example, NewCluster
+from common import TAKEN, Example, NewCluster
 
 from farsolve_lab.holds import await_coordinator, hold, release
 
@@ -34,3 +34,18 @@ def test_the_wipe_of_a_minority_during_a_coded_upload_and_of_another_after_it_lo
     assert cluster.ask("estimate", N)["coded_share"] == matrix["stored_bytes"] / matrix["raw_bytes"]
     cluster.ask("solve", system.b, "-o", system.x, matrix_of="job")
     system.check()
+
+
+def test_a_load_case_that_has_lost_a_coded_matrix_and_its_cut_takes_them_again_under_its_own_id(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, system, other = new_cluster(workers=4), example("dam", 900), example("dam", 900, seed=2)
+    cluster.solve(system, id="base", coding="coded")
+    hold("case", "refining")
+    cluster.ask("submit", system.b, matrix_of="base", id="case")
+    await_coordinator("case")
+    cluster.wipe(*cluster.workers())
+    release("case")
+    cluster.restart(*cluster.workers())
+    cluster.watch("case", lambda job: "Submit the same A" in (job["reason"] or ""))
+    assert cluster.run("submit", other.a, system.b, id="case").code == TAKEN
+    cluster.solve(system, id="case")

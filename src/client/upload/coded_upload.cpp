@@ -179,7 +179,7 @@ void CodedUpload::choose_cut() {
     if (!trial.is_worth_coding()) return;
     cheapest_ = trial.cheapest();
   }
-  take_cut(cut_with(std::move(ordering)));
+  take_cut(cut_with(own_id(submission_.id), std::move(ordering)));
 }
 
 // A committed job takes only the slabs of its own cut. The same numbers give that again, if they are sampled
@@ -191,7 +191,7 @@ void CodedUpload::find_lost_cut() {
       codec::Ordering ordering =
           codec::find_ordering(SeenAs(lines_, is_turned, has_cheap_columns), on_all_cores);
       if (is_turned) std::swap(ordering.rows, ordering.cols);
-      const std::string bytes = cut_with(std::move(ordering));
+      const std::string bytes = cut_with(uploader_.cut_key(), std::move(ordering));
       if (to_hex(sha256(bytes)) == uploader_.cut_sha256()) return take_cut(bytes);
     }
   }
@@ -203,9 +203,9 @@ void CodedUpload::find_lost_cut() {
 }
 
 // The ordering is that of the lines.
-std::string CodedUpload::cut_with(codec::Ordering ordering) const {
+std::string CodedUpload::cut_with(const std::string& key, codec::Ordering ordering) const {
   if (lines_.are_columns()) std::swap(ordering.rows, ordering.cols);
-  return codec::Cut(own_id(submission_.id), lines_.dtype(), std::move(ordering)).encode();
+  return codec::Cut(key, lines_.dtype(), std::move(ordering)).encode();
 }
 
 void CodedUpload::take_cut(const std::string& bytes) {

@@ -24,7 +24,7 @@ class CodedUpload {
   bool is_worth_trying() const;
   void choose_cut();
   void find_lost_cut();
-  std::string cut_with(codec::Ordering ordering) const;
+  std::string cut_with(const std::string& key, codec::Ordering ordering) const;
   void take_cut(const std::string& bytes);
   Part part_of(Index slab) const;
   bool is_to_code(Index slab) const;

@@ -52,6 +52,8 @@ class Uploader {
   // Whether the upload may be coded, and the cut that is in force if it is.
   bool takes_slabs() const { return plan_.value("takes_slabs", false); }
   std::string cut_sha256() const { return plan_.value("cut_sha256", ""); }
+  // Of a committed job: the id under which its matrix came.
+  std::string cut_key() const { return plan_.value("cut_key", ""); }
   // The bytes of that cut.
   Result<std::string> fetch_cut();
   // Offers a cut. If it is then the one in force, the parts of A are its slabs until the next opening.

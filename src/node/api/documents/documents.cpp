@@ -1,5 +1,7 @@
 #include "node/api/documents/documents.hpp"
 
+#include "control/jobs/matrix_use.hpp"
+#include "core/api/job_id.hpp"
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
 #include "core/api/patched_matrix.hpp"
@@ -312,6 +314,8 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
                    {"takes_slabs", plan.takes_slabs}};
   if (plan.takes_slabs && plan.upload.has_coding())
     document["cut_sha256"] = to_hex(plan.upload.coding().cut_sha256());
+  if (plan.takes_slabs && plan.job.state() != pb::UPLOADING)
+    document["cut_key"] = own_id(control::matrix_id_of(plan.job));
   return document;
 }
 
