@@ -3,6 +3,7 @@
 #include "node/api/documents/doctor.hpp"
 #include "node/api/documents/stopping.hpp"
 #include "tests/unit/node/faults/histories.hpp"
+#include "tests/world/second_copies.hpp"
 
 namespace farsolve::node::histories {
 namespace {
@@ -11,6 +12,17 @@ using testing::Not;
 
 class Imports : public Histories {
  protected:
+  // No job is acknowledged without a look at its b.
+  bool looks_at_provisional_rhs(const Packet& packet, const std::string& id) {
+    const auto look = world::request_in<pb::StoreInventory>(packet);
+    if (!look) return false;
+    const auto entries = cluster.etcd.entries(control::KeyRange::only(control::kJobs.key(id)));
+    return std::ranges::any_of(entries, [&](const control::Entry& entry) {
+      const pb::Job job = control::decode<pb::JobRecord>(entry).job();
+      return job.has_provisional() && job.rhs().bucket() == look->bucket();
+    });
+  }
+
   void commit_and_lose(System system) {
     const std::string& id = system.submission.job_id;
     system.submission.rereadable = true;
@@ -21,7 +33,11 @@ class Imports : public Histories {
       ASSERT_TRUE(worker.uploads().commit(system.submission)->has_provisional());
       worker.table().update(id, [](pb::Job& job) { return control::unbind(job), Status(); }).value();
     };
+    cluster.world.links().set_filter([this, id](const Address&, const Address&, Packet& packet) {
+      return !looks_at_provisional_rhs(packet, id);
+    });
     ask([&](Worker& worker) { return capture([&] { commit(worker); }); }).value();
+    cluster.world.links().set_filter({});
   }
 
   // Nothing if the token is admitted.
