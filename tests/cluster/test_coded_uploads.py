@@ -20,7 +20,7 @@ from farsolve_lab.command import Running
 from farsolve_lab.holds import await_coordinator, held
 from farsolve_lab.system import Array
 
-N = 1500  # three strips
+N = 1500  # two strips
 
 
 def ring(n: int = N, dtype: type = float) -> Array:
@@ -164,11 +164,12 @@ def holders_of(cluster: Cluster, some_bytes: bytes) -> list[str]:
 def test_only_the_slabs_that_are_lost_after_the_commit_are_sent_again(new_cluster: NewCluster,
                                                                       scratch: Path) -> None:
     cluster = new_cluster(settings={"defer_parity_from_n": 0, "low_rank_from_n": 0})
-    system, bodies = system_of(scratch, ring()), []
+    system = system_of(scratch, ring(2400))  # four strips, so their homes are not all in one pair
+    starts: dict[int, bytes] = {}
 
     def keep_slab(path: str, body: bytes) -> str:
-        if "/slabs/0?" in path:
-            bodies.append(body)
+        for slab in slabs_in([path]):
+            starts.setdefault(slab, body[:256])
         return path
 
     with tapping(cluster, scratch) as tap, ThreadPoolExecutor() as thread:
@@ -178,12 +179,14 @@ def test_only_the_slabs_that_are_lost_after_the_commit_are_sent_again(new_cluste
                                       method="low-rank", timeout=120)
             await_coordinator("job")
             count, wiped = len(tap.parts), []
-            while holders := holders_of(cluster, bodies[0][:256]):  # its second copy may be on its way
+            while holders := holders_of(cluster, starts[0]):  # its second copy may be on its way
                 cluster.wipe(*holders)
                 wiped += holders
+            kept = {slab for slab in starts if holders_of(cluster, starts[slab])}
         cluster.restart(*wiped)
         assert submitted.result().status().acknowledged
-    assert len(bodies) > 1 and len(set(slabs_in(tap.parts[count:]))) < count
+    sent_again = set(slabs_in(tap.parts[count:]))
+    assert 0 in sent_again and kept and not sent_again & kept
     cluster.finish("job", system)
 
 
