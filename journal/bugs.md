@@ -632,3 +632,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 3506 [Two tests that raced](3506-two-tests-that-raced.md)
 - 3850 [An independent check found three misreadings](3850-an-independent-check-found-three-misreadings.md)
 - 3880 [A lost cut is made again under the id that brought the matrix](3880-a-cut-outlives-its-job-id.md)
+- 3900 [Two tests that early second copies outran](3900-two-tests-that-early-second-copies-outran.md)
