@@ -85,3 +85,61 @@ It showed four things that one machine had not.
 ### On the team, with those mended
 
 **The questions.** Do the four mends hold at this size, and what is the wait behind an office's line of 1 Gbit/s? What does a load case take? Both need the same 256 machines.
+
+Both jobs ran at eb85cb0a, one after the other, on machines of the slower kind. Both answers passed the check, with residuals of 6e-17 and 4e-16.
+
+| seconds | last byte | answer | acknowledgement | the limit of the answer | how the limit is counted |
+|---|---|---|---|---|---|
+| no cap | 334 | **459** | 531 | 291 | The sender's 2,004 CPU-s in user mode over eight cores are 251, and the solve's floor is 40 |
+| 1 Gbit/s and 20 ms | 703 | **872** | 942 | 685 | 80.6 GB at 125 MB/s are 645, and the same 40 |
+
+The solve's floor is today's six decodings of A at 1.7 s for a GB on 248 cores, 21 s, and an estimated 19 s of chains in the rounds, the root and 14 triangular solves. A design that reads A twice has a floor near 10 s.
+So both waits are within twice their limits, and **the solve by itself is three to four times its floor.**
+
+No cap. A took 83.7 GB, and 380 GB with its copy and parity:
+
+| phase | machines | began | half | 90% | last | computing | sending | on disk | idle | stolen | one task: median; slowest 1% | the last machine |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| upload | 246 | 0 | 283.8 | 322.6 | 333.6 | 3% | 10% | 0% | 83% | 3% | | waited for the sender, which was 88% busy |
+| scales | 247 | 335.4 | 335.4 | 335.5 | 337.6 | 7% | 24% | 0% | 65% | 4% | 0.04; 0.33 | 3.6 times as busy |
+| largest entries | 244 | 340.4 | 343.6 | 345.0 | 348.3 | 45% | 14% | 0% | 36% | 4% | 3.13; 6.08 | 1.4 times as busy |
+| compressing | 244 | 350.8 | 367.8 | 371.4 | 377.8 | 30% | 20% | 0% | 44% | 6% | 16.47; 22.89 | waited for readers |
+| skeleton rounds | 246 | 377.3 | 380.9 | 388.3 | 392.7 | 9% | 16% | 0% | 69% | 5% | 0.26; 2.44 | waited |
+| the root | 22 | 392.9 | 394.8 | 395.4 | 395.6 | 11% | 20% | 0% | 65% | 4% | 0.02; 0.34 | waited for panels |
+| first triangular solves | 30 | 395.4 | 403.6 | 403.8 | 404.9 | 8% | 20% | 0% | 65% | 7% | 0.00; 0.14 | stopped |
+| first pass | 245 | 404.2 | 408.4 | 410.5 | 414.0 | 46% | 14% | 0% | 36% | 4% | 4.13; 8.18 | 1.7 times as busy |
+| second pass | 244 | 433.0 | 436.4 | 438.5 | 441.3 | 43% | 12% | 0% | 40% | 5% | 3.30; 6.83 | 1.8 times as busy |
+| the gate's pass | 245 | 445.1 | 448.7 | 451.0 | 454.6 | 41% | 12% | 0% | 43% | 5% | 3.46; 6.92 | 1.9 times as busy |
+| parity | 256 | 333.6 | 520.9 | 521.4 | 522.8 | 14% | 19% | 0% | 61% | 6% | | stopped |
+
+1 Gbit/s. The sender polished some slabs, and A took 80.6 GB:
+
+| phase | machines | began | half | 90% | last | computing | sending | on disk | idle | stolen | one task: median; slowest 1% | the last machine |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| upload | 166 | 0 | 629.1 | 683.3 | 692.4 | 3% | 10% | 0% | 84% | 3% | | waited for the line |
+| scales | 166 | 708.1 | 715.5 | 719.7 | 724.0 | 42% | 15% | 0% | 37% | 6% | 7.22; 13.81 | 1.7 times as busy |
+| largest entries | 166 | 724.3 | 729.2 | 730.8 | 733.5 | 47% | 14% | 0% | 34% | 5% | 4.80; 8.86 | stopped |
+| compressing | 163 | 737.8 | 761.8 | 769.6 | 775.0 | 39% | 18% | 0% | 38% | 6% | 23.43; 34.09 | waited for readers |
+| skeleton rounds | 163 | 775.2 | 778.9 | 784.5 | 788.0 | 14% | 17% | 0% | 64% | 5% | 0.25; 1.73 | waited |
+| the root | 24 | 788.0 | 791.4 | 793.5 | 794.6 | 11% | 39% | 0% | 40% | 10% | 0.08; 0.79 | waited for panels |
+| first pass | 166 | 802.3 | 808.4 | 810.5 | 815.0 | 51% | 14% | 0% | 31% | 4% | 5.95; 10.28 | 2.0 times as busy |
+| second pass | 166 | 840.4 | 844.9 | 847.0 | 848.5 | 52% | 12% | 0% | 33% | 4% | 4.48; 7.73 | 1.7 times as busy |
+| the gate's pass | 166 | 858.0 | 862.9 | 864.9 | 869.2 | 50% | 12% | 0% | 34% | 4% | 4.83; 8.63 | 1.9 times as busy |
+| parity | 256 | 702.9 | 924.7 | 925.3 | 926.4 | 14% | 16% | 0% | 65% | 5% | | stopped |
+
+**Load cases got slower.** On the second matrix, with pauses and behind the same line, one took 51 s and a hundred took 292. Raw, at 83c2049e, they had taken 18 and 88.
+The one spent 7 s before its acknowledgement, 22 in three passes, 11 in triangular solves and 7 in products with the fine copy. Of the hundred, a late batch spent about 200 s on its three passes, while one sampled worker computed for 90 s in four stretches: 53, 17, 15 and 5.
+
+## What stands in the way
+
+| seconds at stake | what | the measurement |
+|---|---|---|
+| about 200 for a hundred loads | The batches' passes. Why they wait so long is not known | above |
+| 25 to 36 | Compressing decodes A in two rounds, and fetches 130 MB for each block. The sender's strips do not serve as blocks ([3770](3770-the-senders-strips-are-not-the-solvers-blocks.md)) | the median block fetches for 14 s, and works for 1 |
+| 28 to 33 | Three passes, each of which ends when its slowest machine does. Twins do not share a strip | the last machine takes twice the median's time |
+| 21 to 28 | Triangular solves, the first of which waits 8 s for its factors ([3792](3792-what-the-triangular-solves-wait-for.md)) | over 80% idle in the later ones |
+| about 25 | The team's size has a cliff: 246 workers for one `dam`, and 166 for the next. By reading, its model rounds the strips of a worker up, so a few more than two each count as three | the two tables |
+| 14 | Behind the capped line, the scales that were found on arrival did not serve. The cause is not known; a slab that comes by way of another worker would do it | the second table |
+| 8 to 9 | The largest entries take a decoding after the commit | both tables |
+| 70 after the answer | Parity begins only then | 54 to 58% idle meanwhile |
+| none, but others' share of the line | With 400 requests in flight, TCP sent 145 GB to deliver 81. The cap dropped the rest, and the line stayed full | the sender's counters |

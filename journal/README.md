@@ -15,10 +15,10 @@ The numbers are names, and only roughly an order.
 | how data outlives a minority of the workers | [Two copies, and one code across all workers](0040-store-code.md) |
 | why history cannot fork | [Generations: the workers agree on one history](1000-generations.md), tightened by [3200](3200-a-majority-proves-nothing-without-the-voters.md) |
 | why etcd never restarts from its disk | [A member lives as long as its process](1011-a-member-lives-as-long-as-its-process.md) |
-| what a matrix is, and who holds it | [One record for each matrix](1020-one-record-for-each-matrix.md) |
+| what a matrix is, and who holds it | [One record for each matrix](1020-one-record-for-each-matrix.md). A large one is [stored in coded slabs](3730-the-service-takes-slabs.md), on [a team of pairs](3790-a-team-of-pairs.md) |
 | whose rows a commit takes | [Each run has an upload of its own](1030-each-run-has-an-upload-of-its-own.md), and [how long its rows stay](3503-flushed-rows-wait-for-nobody-and-go-for-nobody.md) |
 | when x is refused | [Two questions for the verdict](1040-two-questions-for-the-verdict.md). [3100](3100-what-every-entry-shows-counts.md) replaces its guesses at rounding |
-| why the answer can come before the acknowledgement | [The solve starts on one copy](1240-the-solve-starts-on-one-copy.md) |
+| why the answer can come before the acknowledgement | [The solve starts on one copy](1240-the-solve-starts-on-one-copy.md). [3810](3810-classes-of-traffic.md) replaces its wait for idle workers |
 | how a matrix is ordered without coordinates | [Ordering from the entries alone, and what hostile matrices did to it](0471-ordering-and-the-sample.md) |
 | how most unknowns are eliminated at once | [Skeleton rounds from the tiles alone](1300-skeleton-rounds-from-tiles.md) |
 | why a pause or a crash costs little | [The low-rank LU runs on two rings of workers, each of which holds every block column once](0460-a-team-of-twins.md) |
@@ -32,4 +32,5 @@ The numbers are names, and only roughly an order.
 ## The rest
 
 - [Every decision and measurement](decisions.md), by subject.
+- [Where the time goes at the full size](3700-where-the-time-goes-at-the-full-size.md).
 - [Bug reports and independent checks](bugs.md).
