@@ -143,3 +143,25 @@ The one spent 7 s before its acknowledgement, 22 in three passes, 11 in triangul
 | 8 to 9 | The largest entries take a decoding after the commit | both tables |
 | 70 after the answer | Parity begins only then | 54 to 58% idle meanwhile |
 | none, but others' share of the line | With 400 requests in flight, TCP sent 145 GB to deliver 81. The cap dropped the rest, and the line stayed full | the sender's counters |
+
+## On one machine, beside e786603f
+
+`dam` of 48,000 on 16 pinned workers of a quiet machine with 32 EPYC cores, data in memory, 10 Gbit/s between the sites. The two commits took turns, with no warm-up. Every x was checked.
+
+```sh needs=time
+bench/run answer -n 48000 --example dam --mbit 10000 --pin --scratch /dev/shm --repeats 1 --seed 78 --load-cases 1
+bench/run answer -n 48000 --example dam --mbit 10000 --pin --scratch /dev/shm --repeats 1 --seed 79 --client-mbit 1000 --only-answer
+```
+
+| seconds | e786603f, raw | eb85cb0a, coded |
+|---|---|---|
+| 1 Gbit/s: the answer | 161.7, 160.4, 161.9 | **67.7, 66.1, 67.7** |
+| its upload | 148.8, 149.0, 148.8 | 43.1, 43.0, 43.0 |
+| no cap: the answer | **26.4, 18.2, 17.5** | 37.4, 36.1, 36.4 |
+| its upload | 11.9, 6.2, 6.1 | 14.7, 13.5, 13.9 |
+| its solve | 13.5, 11.3, 10.8 | 22.0, 21.9, 21.8 |
+| the acknowledgement | 53.3, 34.2, 32.8 | 40.9, 39.1, 39.2 |
+| one load case | 4.4, 4.3, 4.1 | 8.9, 8.5, 9.2 |
+
+**With no cap, coding doubles the wait.** That line carries 3 GB/s, and the raw matrix is in the workers' memory, so decoding is pure cost. The two break even near 5 Gbit/s (calculated).
+`auto` chooses the form before it knows the line ([3711](3711-the-backlog-chooses-the-effort.md)), and that is the flaw: it needs a short probe of the line, and the solve's decoding in its sum.
