@@ -1,7 +1,7 @@
 """Linux's counters of one machine, twice a second, for `where`."""
 
 import json
-import shutil
+import os
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -29,6 +29,16 @@ def _busiest_link_mb() -> tuple[float, float]:
     link = max((link for link in links if link[0] != "lo"), key=lambda link: int(link[1]) + int(link[9]),
                default=links[0])
     return int(link[1]) / 1e6, int(link[9]) / 1e6
+
+
+def stored_mb(folder: Path) -> float:
+    """Of that folder alone, since others may fill and free the same disk."""
+    blocks = 0
+    for parent, _, files in os.walk(folder):
+        for file in files:
+            with suppress(FileNotFoundError):
+                blocks += os.stat(Path(parent, file)).st_blocks
+    return blocks * 512 / 1e6
 
 
 def _probe_s() -> float:
@@ -63,7 +73,7 @@ def record(machine: Machine, folder: Path, length_s: float) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     name = machine.workers.get(machine.host)
     (folder / FACTS).write_text(json.dumps({"host": machine.host, "worker": name, "probe_s": _probe_s()}))
-    disk = Path(machine.worker_config["data_dir"]) if name else folder
+    data = Path(machine.worker_config["data_dir"]) if name else folder
     worker, end_s = _Worker(machine), time.time() + length_s
     with open(folder / RECORD, "w", buffering=1) as file:
         while time.time() < end_s:
@@ -71,6 +81,6 @@ def record(machine: Machine, folder: Path, length_s: float) -> None:
             own_s, state = worker.read(user + nice)
             others_s = user + nice + system + interrupts + soft - own_s
             row = (time.time(), own_s, others_s, disk_wait, idle, stolen, *_busiest_link_mb(),
-                   shutil.disk_usage(disk).used / 1e6, state)
+                   stored_mb(data), state)
             print(",".join(f"{round(value, 2):.12g}" for value in row), file=file)
             time.sleep(PERIOD_S)
