@@ -27,7 +27,7 @@ constexpr Seconds kCpuPerDecodedByte{7e-9};  // four times, at 600 MB/s
 constexpr Seconds kCostOfWorker{0.025};
 constexpr Bytes kUsualCodingGain = 4;
 // A job may take so much longer for leaving workers to other jobs.
-constexpr double kForFewerWorkers = 1.1;
+constexpr double kForFewerWorkers = 1.05;
 // So many take in what 10 Gbit/s bring.
 constexpr Index kSmallestTeam = 16;
 // The ledger counts on even disks, so the copies of an uneven share must be a small part of one.
@@ -121,8 +121,7 @@ Index team_size(const std::vector<Member>& takers, const TeamMatrix& matrix, con
   const Index least = std::max({kSmallestTeam, for_disks, holders_of(memory / kMemoryPerShare)});
   if (least >= all) return all;
   const auto time_on = [&](Index workers) {
-    const double slowest_share = double(ceil_div(matrix.units, workers)) / double(matrix.units);
-    return slowest_share * matrix.work / threads + double(workers) * kCostOfWorker;
+    return matrix.work / double(std::min(workers, matrix.units)) / threads + double(workers) * kCostOfWorker;
   };
   Seconds best = time_on(all);
   for (Index workers = least; workers < all; ++workers) best = std::min(best, time_on(workers));

@@ -180,7 +180,7 @@ TEST(Homes, AreFewOfAThousandOnDifferentHostsAndEachJobHasItsOwn) {
     all_hosts += hosts[site].size();
   }
   EXPECT_EQ(all_hosts, few.size());
-  EXPECT_NEAR(few.size(), 60, 4);
+  EXPECT_NEAR(few.size(), 64, 4);
 
   std::map<Index, Index> matrices;
   for (Index job = 0; job < 100; ++job) {
@@ -193,6 +193,15 @@ TEST(Homes, AreFewOfAThousandOnDifferentHostsAndEachJobHasItsOwn) {
   EXPECT_EQ(homes_of(320'000).size(), 1000u);
   workers[7].disk_free = kGiB / 2;
   EXPECT_GT(homes_of(64'000).size(), 950u);
+}
+
+TEST(Homes, AreAsManyForOneStripMore) {
+  std::vector<Member> workers = a_thousand();
+  workers.resize(248);
+  const auto size_for = [&](Index strips) {
+    return team_size(workers, in_strips("matrix.1", strips, 500'000'000'000), {});
+  };
+  for (Index strips = 480; strips < 520; ++strips) EXPECT_EQ(size_for(strips), size_for(490)) << strips;
 }
 
 TEST(Homes, OfStripsAreWholePairsAndTheTwinStandsIn) {
