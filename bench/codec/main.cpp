@@ -45,7 +45,8 @@ void measure(const std::string& path, const Kernels& kernels, Effort effort, int
   Encoder encoder(kernels);
   Decoder decoder(kernels);
   OwnedTile back;
-  std::vector<double> encoding(tiles.size(), 1e9), decoding = encoding;
+  std::vector<double> encoding(tiles.size(), 1e9), decoding = encoding, skimming = encoding;
+  std::map<int, double> by_error;  // numbers
   double numbers = 0, bytes = 0, factor_bytes = 0, terms = 0;
   for (int run = 0; run < runs; ++run) {
     for (std::size_t t = 0; t < tiles.size(); ++t) {
@@ -56,11 +57,20 @@ void measure(const std::string& path, const Kernels& kernels, Effort effort, int
       decoding[t] =
           std::min(decoding[t], cpu_seconds_of([&] { decoder.decode(coded, back.tile()).value(); }));
       require(std::memcmp(back.numbers.data(), tile.data, tile.shape.raw_bytes()) == 0, "no bit is lost");
+      const auto skim = [&] {
+        decoder
+            .for_each_piece(
+                coded, tile.shape, [](auto&) { return true; }, [](auto&&...) {})
+            .value();
+      };
+      skimming[t] = std::min(skimming[t], cpu_seconds_of(skim));
       if (run > 0) continue;
       numbers += double(tile.shape.numbers()), bytes += double(coded.size());
       factor_bytes += double(outline_of(coded)->factors_end);
-      for (const auto& [piece, factors] : decoder.factors(coded).value())
+      for (const auto& [piece, factors] : decoder.factors(coded).value()) {
         terms += factors ? double(factors->rank * piece.shape.parts * piece.shape.numbers()) : 0;
+        by_error[factors ? (factors->log_error + 3) & -4 : kUnknownError] += double(piece.shape.numbers());
+      }
     }
   }
   const auto per_gb = [&](const auto& seconds) {
@@ -68,9 +78,13 @@ void measure(const std::string& path, const Kernels& kernels, Effort effort, int
   };
   fmt::print(
       "{:20} {:5.2f} bits a number, {:5.2f} in factors; {:3.0f} FMAs; CPU-s per GB: encode {:.2f}, decode "
-      "{:.2f}\n",
+      "{:.2f}, factors alone {:.2f}\n  stated errors:",
       path, 8 * bytes / numbers, 8 * factor_bytes / numbers, terms / numbers, per_gb(encoding),
-      per_gb(decoding));
+      per_gb(decoding), per_gb(skimming));
+  for (const auto& [log_error, count] : by_error)
+    fmt::print(" {} {:.1f}%,", log_error == kUnknownError ? "none" : fmt::format("2^{}", log_error),
+               100 * count / numbers);
+  fmt::print("\n");
 }
 
 }  // namespace

@@ -37,6 +37,27 @@ Status Decoder::decode(std::string_view coded, Tile into, Index most_rows) {
   });
 }
 
+Status Decoder::for_each_piece(std::string_view coded, Shape shape, const Serves& serves,
+                               const PieceVisitor& visit) {
+  return capture([&] {
+    ByteReader rest(coded);
+    expect(read_header(rest) == shape, "it has the shape of its place in the matrix");
+    ByteReader tree(rest.field());
+    std::optional<DefaultArithmetic> arithmetic(std::in_place);
+    const auto show = [&](const Piece& piece, const Factors* factors, std::span<const double> numbers) {
+      arithmetic.reset(), visit(piece, factors, numbers), arithmetic.emplace();
+    };
+    walk(tree, {.shape = shape}, [&](const Piece& piece, const Factors* factors) {
+      if (factors && serves(*factors)) return rest.field(), rest.field(), show(piece, factors, {});
+      if (!factors && ByteReader(rest).read<Form>() == Form::zeros) return void(rest.read<Form>());
+      const Tile exact{part_.reserve(piece.shape.numbers()), piece.shape, piece.shape.row_numbers()};
+      decode_leaf(rest, factors, exact, piece.shape.rows);
+      show(piece, nullptr, {exact.data, std::size_t(piece.shape.numbers())});
+    });
+    tree.expect_end(), rest.expect_end();
+  });
+}
+
 Result<std::vector<Leaf>> Decoder::factors(std::string_view coded) {
   const DefaultArithmetic arithmetic;
   return capture([&] {
@@ -53,12 +74,14 @@ Result<std::vector<Leaf>> Decoder::factors(std::string_view coded) {
 }
 
 void Decoder::walk(ByteReader& tree, const Piece& piece, const Visit& visit) {
-  switch (tree.read<Node>()) {
+  switch (const Node node = tree.read<Node>()) {
     case Node::unpredicted:
       return visit(piece, nullptr);
     case Node::predicted:
+    case Node::measured:
       factors_.shape = piece.shape;
       integers_.start(tree), read_factors(integers_, kernels_, factors_), integers_.finish();
+      factors_.log_error = node == Node::measured ? tree.read<std::int8_t>() : kUnknownError;
       return visit(piece, &factors_);
     case Node::quarters:
       expect(piece.can_be_quartered(), "only pieces of 32 rows and columns or more have quarters");

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 
 #include "codec/layout.hpp"
 #include "codec/low_rank/residual_code.hpp"
@@ -26,6 +27,11 @@ struct Leaf {
   std::optional<Factors> factors;  // without them, only decoding tells its entries
 };
 
+// Whether a leaf's factors will do in the place of its numbers.
+using Serves = std::function<bool(const Factors&)>;
+// Is given either factors, or null and the exact numbers, row after row. They last only for the call.
+using PieceVisitor = std::function<void(const Piece&, const Factors*, std::span<const double> numbers)>;
+
 // Gives the same bits on every processor, whatever rounding or flushing the caller has set. One thread uses
 // it at a time, and should keep it from tile to tile, with the memory that it works in.
 class Decoder {
@@ -35,6 +41,9 @@ class Decoder {
   // `into` must have the coded shape, which bounds the time and the memory. After a failure it holds
   // anything, and so do its rows after the first `most_rows`, which are not checked.
   Status decode(std::string_view coded, Tile into, Index most_rows = kLongestSide);
+
+  // Shows each leaf but those of zeros. Where factors serve, their residual is neither decoded nor checked.
+  Status for_each_piece(std::string_view coded, Shape shape, const Serves& serves, const PieceVisitor& visit);
 
   // The leaves cover each number of the tile once.
   Result<std::vector<Leaf>> factors(std::string_view coded);

@@ -112,14 +112,14 @@ bool Encoder::write_predicted(ConstTile tile, Approximation& approximation) {
   if (effort_ == Effort::polished) polisher_.polish(tile, approximation);
   const Mark start = mark();
   const Bytes budget = tile.shape.raw_bytes();
-  append(factors_, Node::predicted);
+  append(factors_, Node::measured);
   integers_.start(budget);
   if (write_factors(approximation.factors, approximation.noise, kernels_, integers_)) {
     integers_.finish(factors_);
     integers_.start(budget);
     if (residual_.write(tile, approximation.factors, approximation.noise, approximation.has_zeros,
                         integers_)) {
-      integers_.finish(rest_);
+      append(factors_, residual_.log_error()), integers_.finish(rest_);
       if (bytes_since(start) < budget) return true;
     }
   }

@@ -16,6 +16,7 @@ enum class Node : std::uint8_t {
   predicted,    // a leaf with factors and a residual
   quarters,     // four nodes follow
   apart,        // of a complex piece: a node for its real parts follows, and one for its imaginary parts
+  measured,     // a predicted leaf that states how near its prediction is
 };
 
 // Which numbers of the entries a piece has.

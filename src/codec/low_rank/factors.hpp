@@ -10,6 +10,9 @@ namespace farsolve::codec {
 // With these bounds and that of the scales, no product overflows or is subnormal.
 inline constexpr int kFinestStep = -250, kCoarsestStep = 150;
 
+// See Factors::log_error.
+inline constexpr std::int8_t kUnknownError = 127;
+
 // The prediction of a tile, real or complex as the tile is, with no conjugate:
 //
 //   T[i][j] ≈ 2^(scales.rows[i] + scales.cols[j]) · Σ u(l)[i] · v(l)[j]      for l < rank
@@ -20,6 +23,9 @@ struct Factors {
   Index rank = 0;
   Scales scales;
   std::vector<double> left, right;  // the vectors u and v, one after another
+  // No number is further from its prediction than 2^(log_error + its row's scale + its column's). Only the
+  // encoder vouches for that, so nothing but time may depend on it.
+  std::int8_t log_error = kUnknownError;
 
   Index u_numbers() const { return shape.rows * shape.parts; }
   Index v_numbers() const { return shape.row_numbers(); }

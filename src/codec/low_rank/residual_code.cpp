@@ -51,6 +51,18 @@ FARSOLVE_VECTORIZED std::optional<Small> level_of(const Small* __restrict expone
   return Small(guess + sum / std::max<int>(live, 1));
 }
 
+// By its bits, so that a NaN is the largest.
+FARSOLVE_VECTORIZED Word largest_error(const double* x, const double* predicted, const double* col_weights,
+                                       double row_weight, Index count) {
+  std::int64_t largest = 0;
+#pragma omp simd reduction(max : largest)
+  for (Index j = 0; j < count; ++j) {
+    const double error = (x[j] - predicted[j]) * (col_weights[j] * row_weight);
+    largest = std::max(largest, std::int64_t(bits_of(error) & ~kSignBit));
+  }
+  return Word(largest);
+}
+
 // Numbers that were widened from float32 have 29.
 int spare_bits_of(ConstTile tile) {
   Word used = Word(1) << kMostSpareBits;
@@ -67,10 +79,15 @@ bool ResidualCode::write(ConstTile tile, const Factors& factors, double noise, b
   least_exponent_ = has_zeros ? std::clamp(int(noise) + kExponentBias + 5, 0, 2047) : 0;
   to.put_bits(spare_bits_, kSpareBitsBits), to.put_bits(least_exponent_, kExponentBits);
   start(factors);
+  double* const col_weights = col_weights_.reserve(row_.count);
+  for (Index j = 0; j < row_.count; ++j) col_weights[j] = two_to(-col_scales_.data()[j]);
+  largest_error_ = 0;
   const int usual_size = int(noise) + kExponentBias + kFractionBits - spare_bits_;
   for (Index i = 0; i < tile.shape.rows && !to.is_over_budget(); ++i) {
     const PredictedRow predicted = predict(factors, tile, i);
     kernels_.differences(predicted, tile[i], row_.integers);
+    largest_error_ = std::max(largest_error_, largest_error(tile[i], predicted.numbers, col_weights,
+                                                            two_to(-factors.scales.rows[i]), row_.count));
     kernels_.lengths(row_.integers, row_.padded, row_.lengths);
     const Small guess = Small((usual_size + factors.scales.rows[i]) << kSizeShift);
     const auto best = level_of(predicted.exponents, offsets_.data(), row_.lengths, guess, row_.padded);
@@ -84,6 +101,11 @@ bool ResidualCode::write(ConstTile tile, const Factors& factors, double noise, b
     learn_offsets(predicted.exponents, row_.symbols, level, i, row_.padded, offsets_.data());
   }
   return !to.is_over_budget();
+}
+
+std::int8_t ResidualCode::log_error() const {
+  const int over_it = int(largest_error_ >> kFractionBits) - kExponentBias + 1;
+  return std::int8_t(std::clamp<int>(over_it, -kUnknownError, kUnknownError));
 }
 
 void ResidualCode::read(IntegerReader& from, const Factors& factors, Tile tile) {

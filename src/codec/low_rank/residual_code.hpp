@@ -15,6 +15,8 @@ class ResidualCode {
   // `noise` is the log₂ of a usual error, before the scales. If the tile `has_zeros`, a prediction of about
   // that size stands for zero. False if the residual is over the writer's budget.
   bool write(ConstTile tile, const Factors& factors, double noise, bool has_zeros, IntegerWriter& to);
+  // Of what was written last. See Factors::log_error.
+  std::int8_t log_error() const;
   // Throws Failure.
   void read(IntegerReader& from, const Factors& factors, Tile tile);
 
@@ -27,6 +29,8 @@ class ResidualCode {
   IntegerRow row_;
   int spare_bits_ = 0;
   int least_exponent_ = 0;  // of a prediction that is not zero: biased, and before the scales
+  Word largest_error_ = 0;  // its bits, before the scales
+  Scratch<double> col_weights_;
   Scratch<Small> col_scales_, offsets_, exponents_;
 };
 

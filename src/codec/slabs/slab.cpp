@@ -14,6 +14,20 @@ Error bad_slab(Index index, const Error& cause) {
   return error(Code::corrupt, "Slab {} of the matrix cannot be read: {}", index, cause.message);
 }
 
+Status for_each_tile(std::span<const Slab::CodedTile> tiles, Index strip,
+                     const std::function<Status(Workbench&, const Slab::CodedTile&)>& decode) {
+  static Spares<Workbench>& benches = *new Spares<Workbench>;  // threads may outlive the statics
+  Status outcome;
+  benches.use_one([&](Workbench& bench) {
+    for (auto tile = tiles.begin(); outcome && tile != tiles.end(); ++tile) {
+      if (const Status decoded = decode(bench, *tile); !decoded)
+        outcome = error(Code::corrupt, "In tile {} of strip {}, {}.", tile->cluster, strip,
+                        decoded.error().message);
+    }
+  });
+  return outcome;
+}
+
 }  // namespace
 
 Buffer join_slab(std::span<const std::string> coded_tiles) {
@@ -46,22 +60,31 @@ Result<Slab> Slab::parse(const Cut& cut, Index index, std::string_view bytes) {
 }
 
 Status Slab::decode(const Visit& visit, Index most_rows) const {
-  static Spares<Workbench>& benches = *new Spares<Workbench>;  // threads may outlive the statics
-  Status outcome;
-  benches.use_one([&](Workbench& bench) {
-    for (const CodedTile& tile : tiles_) {
-      const Tile numbers{bench.numbers.reserve(tile.shape.numbers()), tile.shape, tile.shape.row_numbers()};
-      if (const Status decoded = bench.decoder.decode(tile.bytes, numbers, most_rows); !decoded) {
-        outcome = error(Code::corrupt, "In tile {} of strip {}, {}.", tile.cluster, strip_,
-                        decoded.error().message);
-        return;
-      }
-      const Index rows = std::min(most_rows, tile.shape.rows);
+  return for_each_tile(tiles_, strip_, [&](Workbench& bench, const CodedTile& tile) {
+    const Tile numbers{bench.numbers.reserve(tile.shape.numbers()), tile.shape, tile.shape.row_numbers()};
+    const Status decoded = bench.decoder.decode(tile.bytes, numbers, most_rows);
+    const Index rows = std::min(most_rows, tile.shape.rows);
+    if (decoded) {
       visit(cut_->rows().cluster(strip_).first(rows), cut_->cols().cluster(tile.cluster),
             numbers.block(0, 0, rows, tile.shape.cols));
     }
+    return decoded;
   });
-  return outcome;
+}
+
+Status Slab::for_each_piece(const Serves& serves, const VisitPiece& visit) const {
+  return for_each_tile(tiles_, strip_, [&](Workbench& bench, const CodedTile& tile) {
+    std::exception_ptr thrown;  // which says nothing of the tile
+    const Status decoded = bench.decoder.for_each_piece(tile.bytes, tile.shape, serves, [&](auto&&... piece) {
+      try {
+        if (!thrown) visit(tile.cluster, piece...);
+      } catch (...) {
+        thrown = std::current_exception();
+      }
+    });
+    if (thrown) std::rethrow_exception(thrown);
+    return decoded;
+  });
 }
 
 Identity identity_of(const Cut& cut) { return {cut.key(), cut.n(), cut.n(), cut.dtype()}; }

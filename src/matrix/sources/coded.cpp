@@ -28,19 +28,26 @@ class CodedSource final : public Source {
   const codec::Cut* cut() const override { return cut_.get(); }
 
   void for_each_tile(const Part& part, const TileVisitor& visit, const TileScan& scan) const override {
-    std::vector<Part> slabs = thinned(slabs_of(part), scan.most_bytes);
-    std::erase_if(slabs, [&](const Part& slab) {
-      return cut_->band_of(slab.index) < scan.first_band || cut_->band_of(slab.index) >= scan.end_band;
-    });
-    Index next = 0;
-    Signal advanced;
-    for_each_index(std::ssize(slabs), kSlabsAtOnce, [&](Index i) {
-      const Buffer bytes = get(slabs[i], part);
-      advanced.wait([&] { return next == i; });
-      offload(Lane::compute, [&] { decode(slabs[i].index, bytes, scan.most_rows, visit); });
-      if (scan.between) scan.between();
-      ++next, advanced.notify();
-    }).value();
+    const Index first_row = shape_.start(part.index);
+    const auto show = [&](auto, std::span<const Index> cols, codec::ConstTile tile) {
+      visit({first_row,
+             tile.shape.rows,
+             shape_.cols.position_of(cols[0]),
+             tile.shape.cols,
+             {tile.data, std::size_t(tile.shape.numbers())}});
+    };
+    for_each_slab(part, scan, [&](const codec::Slab& slab) { slab.decode(show, scan.most_rows).value(); });
+  }
+
+  void for_each_piece(const Part& part, const codec::Serves& serves, const PieceVisitor& visit,
+                      const TileScan& scan) const override {
+    const Index first_row = shape_.start(part.index);
+    const auto show = [&](Index cluster, const codec::Piece& piece, const codec::Factors* factors,
+                          std::span<const double> numbers) {
+      visit({first_row + piece.row, piece.shape.rows, cut_->cols().start(cluster) + piece.col,
+             piece.shape.cols, piece.part, factors, numbers});
+    };
+    for_each_slab(part, scan, [&](const codec::Slab& slab) { slab.for_each_piece(serves, show).value(); });
   }
 
   void read_ahead(const Part& part) const override {
@@ -78,17 +85,22 @@ class CodedSource final : public Source {
     return some;
   }
 
-  void decode(Index index, const Buffer& bytes, Index most_rows, const TileVisitor& visit) const {
-    const Index first_row = shape_.start(cut_->strip_of(index));
-    const codec::Slab slab = codec::Slab::parse(*cut_, index, bytes.view()).value();
-    const auto show = [&](auto, std::span<const Index> cols, codec::ConstTile tile) {
-      visit({first_row,
-             tile.shape.rows,
-             shape_.cols.position_of(cols[0]),
-             tile.shape.cols,
-             {tile.data, std::size_t(tile.shape.numbers())}});
-    };
-    slab.decode(show, most_rows).value();
+  // In order, off the loop.
+  void for_each_slab(const Part& part, const TileScan& scan,
+                     const std::function<void(const codec::Slab&)>& visit) const {
+    std::vector<Part> slabs = thinned(slabs_of(part), scan.most_bytes);
+    std::erase_if(slabs, [&](const Part& slab) {
+      return cut_->band_of(slab.index) < scan.first_band || cut_->band_of(slab.index) >= scan.end_band;
+    });
+    Index next = 0;
+    Signal advanced;
+    for_each_index(std::ssize(slabs), kSlabsAtOnce, [&](Index i) {
+      const Buffer bytes = get(slabs[i], part);
+      advanced.wait([&] { return next == i; });
+      offload(Lane::compute, [&] { visit(codec::Slab::parse(*cut_, slabs[i].index, bytes.view()).value()); });
+      if (scan.between) scan.between();
+      ++next, advanced.notify();
+    }).value();
   }
 
   // In any coding.

@@ -25,4 +25,12 @@ void Source::for_each_tile(const Part& part, const TileVisitor& visit, const Til
   });
 }
 
+void Source::for_each_piece(const Part& part, const codec::Serves&, const PieceVisitor& visit,
+                            const TileScan& scan) const {
+  const auto show = [&](const Tile& tile) {
+    visit({tile.first_row, tile.rows, tile.first_col, tile.cols, codec::Part::whole, nullptr, tile.numbers});
+  };
+  for_each_tile(part, show, scan);
+}
+
 }  // namespace farsolve::matrix

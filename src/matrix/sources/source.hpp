@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "codec/decoder.hpp"
 #include "core/api/parts.hpp"
 #include "core/digest.hpp"
 #include "core/disk/disk.hpp"
@@ -27,6 +28,15 @@ struct TileScan {
   // Is called now and then between tiles, in a fiber. No tile is shown while it waits.
   std::function<void()> between = {};
 };
+
+// A rectangle of a part, by its positions.
+struct Piece {
+  Index first_row, rows, first_col, cols;
+  codec::Part part = codec::Part::whole;    // unless it is, the piece is real: half of each complex entry
+  const codec::Factors* factors = nullptr;  // which are near the entries; or else
+  std::span<const double> numbers = {};     // the exact ones, row after row
+};
+using PieceVisitor = std::function<void(const Piece&)>;
 
 // What only a computed matrix can give. Calls wait in a fiber, and throw Failure.
 class Entries {
@@ -57,6 +67,11 @@ class Source {
   // Shows each entry once, off the loop, in tiles of all its rows that come from left to right. Unless the
   // matrix is coded, a part is one tile.
   virtual void for_each_tile(const Part& part, const TileVisitor& visit, const TileScan& scan) const;
+  // The same, but in pieces, which may have only some of the rows, and leave out zeros. A piece whose factors
+  // serve is not decoded, which is several times quicker. Two codings of a slab have other pieces and other
+  // factors. The scan must be of all rows.
+  virtual void for_each_piece(const Part& part, const codec::Serves& serves, const PieceVisitor& visit,
+                              const TileScan& scan) const;
   // Whole rows. A strip's would take gigabytes, so a coded matrix has none of these three.
   virtual Buffer read(const Part& part) const;
   // The same in stretches of `stride` bytes, off the loop, for work that can be done again: if they turn out

@@ -93,6 +93,53 @@ TEST(CodecFormat, TheFactorsAloneAreAFineCopyAndTheirFirstTermsARoughOne) {
   }
 }
 
+TEST(CodecFormat, PiecesAreExactOrWithinTheErrorThatTheyState) {
+  Random random(5);
+  Encoder encoder;
+  Decoder decoder;
+  Index by_factors = 0, exactly = 0;
+  for (int trial = 0; trial < 300; ++trial) {
+    const OwnedTile tile = awkward_tile(random, 150);
+    OwnedTile left = tile;  // to be shown
+    const auto check = [&](const Piece& piece, const Factors* factors, std::span<const double> numbers) {
+      ++(factors ? by_factors : exactly);
+      const auto [rows, cols, parts] = piece.shape;
+      for (Index i = 0; i < rows; ++i) {
+        double* const row = left.tile()[piece.row + i] + piece.col * tile.shape().parts;
+        for (Index j = 0; j < cols * parts; ++j) {
+          const double number = std::exchange(
+              row[piece.part == Part::whole ? j : 2 * j + (piece.part == Part::imaginary)], 0.0);
+          if (!factors) {
+            ASSERT_EQ(bits_of(number), bits_of(numbers[i * cols * parts + j]));
+            continue;
+          }
+          std::complex<double> sum = 0;
+          for (Index l = 0; l < factors->rank; ++l)
+            sum += entry(factors->u(l), i, parts) * entry(factors->v(l), j / parts, parts);
+          const double unit = two_to(factors->scales.rows[i] + factors->scales.cols[j / parts]);
+          ASSERT_NEAR(j % parts == 0 ? sum.real() : sum.imag(), number / unit,
+                      two_to(factors->log_error) + 1e-12);
+        }
+      }
+    };
+    const auto serves = [](const Factors& factors) { return factors.log_error <= -10; };
+    decoder.for_each_piece(encoder.encode(tile.tile()), tile.shape(), serves, check).value();
+    ASSERT_TRUE(is_all_zeros(left.tile())) << trial;
+  }
+  EXPECT_GT(std::min(by_factors, exactly), 50);
+}
+
+TEST(CodecFormat, OneStrayEntryShowsInTheStatedError) {
+  Random random(1);
+  OwnedTile tile = smooth_tile({200, 230, 1}, random);
+  const auto stated = [&] { return Decoder().factors(Encoder().encode(tile.tile()))->at(0).factors.value(); };
+  EXPECT_LT(stated().log_error, -44);
+  tile.tile()[101][57] *= 1 + 0x1p-20;
+  const Factors factors = stated();
+  EXPECT_TRUE(factors.log_error >= -21 || error_of(factors, factors.rank, tile.tile()) < 1e-13);
+  EXPECT_EQ(Decoder().factors(sample("real"))->at(0).factors->log_error, kUnknownError);
+}
+
 TEST(CodecFormat, LeavesTellTheirPlaces) {
   const std::vector<Leaf> quarters = Decoder().factors(sample("quarters")).value();
   ASSERT_EQ(quarters.size(), 4);
@@ -123,7 +170,7 @@ TEST(CodecFormat, ARefusalNamesItsCause) {
   EXPECT_THAT(with_byte(sample("real"), 0, 2), HasSubstr("has version 2"));
   EXPECT_THAT(with_byte(sample("real"), 3, 0x7f), HasSubstr("4,096 rows"));
   EXPECT_THAT(with_byte(sample("real"), 2, 36), HasSubstr("the shape of its place"));
-  EXPECT_THAT(with_byte(sample("real"), kOutlineBytes, 4), HasSubstr("known kinds"));
+  EXPECT_THAT(with_byte(sample("real"), kOutlineBytes, 5), HasSubstr("known kinds"));
   EXPECT_THAT(with_byte(sample("real"), kOutlineBytes, char(Node::apart)), HasSubstr("only complex"));
   EXPECT_THAT(with_byte(sample("real"), kOutlineBytes + 5, 19), HasSubstr("its rank"));
   EXPECT_THAT(with_byte(sample("raw"), kOutlineBytes, char(Node::quarters)), HasSubstr("have quarters"));
