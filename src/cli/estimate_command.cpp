@@ -1,7 +1,7 @@
 #include "cli/model_command.hpp"
 #include "cli/report.hpp"
 #include "cli/session.hpp"
-#include "client/uplink.hpp"
+#include "client/upload/uplink.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -34,7 +34,8 @@ std::string query_for_matrix(const Options& options) {
 // The service knows how fast it stores, and only the client how fast it sends.
 void allow_for_client(Json& estimate, client::Failover& cluster, Index uploaders) {
   const Bytes bytes = estimate.at("input_bytes");
-  const double uplink = client::measure_uplink(cluster, bytes);
+  const double uplink =
+      client::UplinkProbe(cluster, client::live_workers(cluster), Seconds(1), bytes).final_bytes_per_s();
   const double storing_s = estimate.at("seconds").at("upload");
   const double sending_s = double(bytes) / uplink / double(uploaders);
   estimate["upload"] = {{"uploaders", uploaders},

@@ -85,15 +85,17 @@ def test_a_generated_example_is_solved(cluster: Cluster, scratch: Path, method: 
 
 
 @pytest.mark.parametrize("example, is_coded", [("conductors", True), ("random", False)])
-def test_a_large_matrix_is_coded_by_default_unless_it_is_noise(cluster: Cluster, tap: Tap, example: str,
-                                                               is_coded: bool) -> None:
-    job_id = new_id()
+def test_on_a_slow_line_a_large_matrix_is_coded_by_default_unless_it_is_noise(
+        cluster: Cluster, tap: Tap, example: str, is_coded: bool) -> None:
+    job_id, is_dead = new_id(), threading.Event()
+    tap.redirect = lambda path, body: "/nowhere" if path == "/v1/discard" and is_dead.wait() else path
     sender = Running(program(), "submit", "--example", example, "--n", 11_600, "--id", job_id, "--via", "tap",
                      config=tap.config)
     try:
         wait_until(lambda: tap.parts, "its first numbers")
     finally:
         sender.kill()
+        is_dead.set()
     assert bool(slabs_in(tap.parts)) == is_coded
     cluster.ask("delete", job_id)
 

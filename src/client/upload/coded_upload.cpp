@@ -3,6 +3,7 @@
 #include "client/rows/array_view.hpp"
 #include "client/rows/parallel.hpp"
 #include "client/upload/send_queue.hpp"
+#include "client/upload/soonest.hpp"
 #include "codec/strips/choice.hpp"
 #include "core/api/job_id.hpp"
 #include "core/headroom.hpp"
@@ -16,6 +17,7 @@ using codec::Effort;
 
 // A smaller matrix compresses less, costs more to code, and has too few strips to spread (journal/3711).
 constexpr Bytes kLeastCoded = kGiB;
+constexpr Seconds kTimeToProbe{0.4};
 constexpr int kMostTriesOfCuts = 4;
 // After so many refusals, no more is coded.
 constexpr Index kMostRefused = 8;
@@ -124,8 +126,8 @@ class CodedUpload::Outbox {
   SendQueue queue_;  // last, since its threads use all the rest
 };
 
-CodedUpload::CodedUpload(Uploader& uploader, const Submission& submission)
-    : uploader_(uploader), submission_(submission), lines_(*submission.matrix) {}
+CodedUpload::CodedUpload(Failover& cluster, Uploader& uploader, const Submission& submission)
+    : cluster_(cluster), uploader_(uploader), submission_(submission), lines_(*submission.matrix) {}
 
 bool CodedUpload::settle_form() {
   const bool has_cut = !uploader_.cut_sha256().empty();
@@ -173,13 +175,40 @@ bool CodedUpload::is_worth_trying() const {
 }
 
 void CodedUpload::choose_cut() {
-  codec::Ordering ordering = codec::find_ordering(lines_, on_all_cores);
-  if (submission_.coding == Coding::automatic) {
-    const codec::Trial trial = codec::try_coding(lines_, ordering.rows, ordering.cols, on_all_cores);
-    if (!trial.is_worth_coding()) return;
-    cheapest_ = trial.cheapest();
+  std::optional<codec::Ordering> ordering =
+      submission_.coding == Coding::coded ? codec::find_ordering(lines_, on_all_cores) : order_if_sooner();
+  if (ordering) take_cut(cut_with(own_id(submission_.id), std::move(*ordering)));
+}
+
+// The line is measured while the order is sought, which is given up if no coding could keep up with it.
+std::optional<codec::Ordering> CodedUpload::order_if_sooner() {
+  Circumstances at{raw_size_of(lines_), ceil_div(lines_.rows(), codec::kClusterSize), core_count()};
+  const std::vector<Json> workers = live_workers(cluster_);
+  for (const Json& worker : workers) {
+    at.worker_cores += worker.at("threads").get<Index>();
+    at.worker_memory += worker.at("memory_bytes").get<Bytes>();
+    at.free_disk += worker.at("disk_free_bytes").get<Bytes>();
   }
-  take_cut(cut_with(own_id(submission_.id), std::move(ordering)));
+  if (at.has_room_for_raw()) probe_.emplace(cluster_, workers, kTimeToProbe, at.raw_size);
+  std::once_flag is_measured;
+  double line_bytes_per_s = 0;
+  const auto loses = [&](const codec::Trial& trial) {
+    if (probe_) std::call_once(is_measured, [&] { line_bytes_per_s = probe_->bytes_per_s(); });
+    return is_raw_sooner(at, line_bytes_per_s, trial);
+  };
+  struct Outrun {};
+  const codec::Threads unless_outrun = [&](Index count, const std::function<void(Index)>& body) {
+    on_all_cores(
+        count, [&](Index k) { probe_ && probe_->is_over() && loses(kBestTrial) ? throw Outrun() : body(k); });
+  };
+  try {
+    codec::Ordering ordering = codec::find_ordering(lines_, unless_outrun);
+    const codec::Trial trial = codec::try_coding(lines_, ordering.rows, ordering.cols, unless_outrun);
+    cheapest_ = trial.cheapest();
+    if (trial.is_worth_coding() && !loses(trial)) return ordering;
+  } catch (const Outrun&) {
+  }
+  return std::nullopt;
 }
 
 // A committed job takes only the slabs of its own cut. The same numbers give that again, if they are sampled

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/upload/slab_maker.hpp"
+#include "client/upload/uplink.hpp"
 #include "client/upload/uploader.hpp"
 
 namespace farsolve::client {
@@ -9,8 +10,8 @@ namespace farsolve::client {
 // opening of the upload to the next. Its calls throw Failure.
 class CodedUpload {
  public:
-  // Both must outlive it.
-  CodedUpload(Uploader& uploader, const Submission& submission);
+  // These must outlive it.
+  CodedUpload(Failover& cluster, Uploader& uploader, const Submission& submission);
 
   // After each opening. If the upload is coded, it takes that cut. If it has no form yet, it chooses one, and
   // may put its own cut. Returns whether A is to go in slabs.
@@ -23,6 +24,7 @@ class CodedUpload {
 
   bool is_worth_trying() const;
   void choose_cut();
+  std::optional<codec::Ordering> order_if_sooner();
   void find_lost_cut();
   std::string cut_with(const std::string& key, codec::Ordering ordering) const;
   void take_cut(const std::string& bytes);
@@ -30,10 +32,12 @@ class CodedUpload {
   bool is_to_code(Index slab) const;
   Json describe() const;
 
+  Failover& cluster_;
   Uploader& uploader_;
   const Submission& submission_;
   const Lines lines_;
   bool has_chosen_ = false;
+  std::optional<UplinkProbe> probe_;  // whose last requests nobody waits for meanwhile
   std::optional<SlabMaker> maker_;
   std::string cut_bytes_, cut_sha256_;
   codec::Effort cheapest_ = codec::Effort::plain;

@@ -8,7 +8,7 @@ namespace farsolve::client {
 
 // How a matrix is to travel. An upload that has begun goes on in the form that it has.
 enum class Coding {
-  automatic,  // coded, if it is large and compresses
+  automatic,  // coded, if it is large, compresses, and so gets its answer sooner
   raw,
   coded,  // at any size, if it can be read in any order
 };

@@ -318,7 +318,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
   const ComplexRows complex_rhs(*submission.rhs);
   Uploader uploader(cluster, submission.id, observer);
   std::optional<CodedUpload> coded;
-  if (submission.matrix) coded.emplace(uploader, submission);
+  if (submission.matrix) coded.emplace(cluster, uploader, submission);
   std::vector<double> scales;
   std::optional<RhsAndScales> rhs_and_scales;
   std::vector<Part> parts;
