@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 from common import Example, NewCluster
 
-from farsolve_lab import Json, System, holds, wait_until
+from farsolve_lab import Cluster, Json, System, holds, wait_until
 
 N = 4000
 ROUNDS = {"skeleton_from_n": 1, "fine_copy": 3}
@@ -49,3 +49,37 @@ def test_a_weakly_held_body_is_judged_on_fp64_factors_though_their_coordinator_c
     assert rungs(job) == [("low-rank", "fp32", "too_soft"), ("low-rank", "fp64", "solved")]
     assert job["recoveries"] and 1e10 < job["condition_estimate"] < 1e13
     assert "digits" in job["warning"] and "free to move" not in job["warning"]
+
+
+def hold_second_attempt(cluster: Cluster, model: System, point: str) -> str:
+    """Submits the job "soft", and returns its coordinator once the FP64 rung has reached that point."""
+    holds.hold("soft", "refining")
+    cluster.submit(model, id="soft", method="low-rank")
+    holds.await_coordinator("soft")
+    holds.hold("soft", "loading")
+    holds.await_coordinator("soft")
+    holds.hold("soft", point)
+    return holds.await_coordinator("soft")
+
+
+def test_a_weakly_held_body_gets_its_fine_copy_again_after_a_power_cut(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, model = new_cluster(workers=4, rtt_ms=2), example("springs-1e-10", N)
+    hold_second_attempt(cluster, model, "refining")
+    cluster.watch("soft", lambda job: len(job["attempts"]) == 2 and job["checkpoint_step"] == job["steps"])
+    cluster.kill(*cluster.workers())
+    holds.release("soft")
+    cluster.restart(*cluster.workers())
+    cluster.watch("soft", lambda job: job["state"] in ("solved", "failed"))
+    job = cluster.finish("soft", model)
+    assert rungs(job) == [("low-rank", "fp32", "too_soft"), ("low-rank", "fp64", "solved")]
+
+
+def test_a_weakly_held_body_gets_the_patches_again_that_a_site_has_taken_with_it(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, model = new_cluster(workers=8, rtt_ms=2), example("springs-1e-10", N)
+    home = cluster.node(hold_second_attempt(cluster, model, "refining")).site
+    cluster.kill(*cluster.workers(next(site for site in cluster.sites() if site != home)))
+    holds.release("soft")
+    job = cluster.finish("soft", model)
+    assert rungs(job) == [("low-rank", "fp32", "too_soft"), ("low-rank", "fp64", "solved")]

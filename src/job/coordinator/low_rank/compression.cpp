@@ -30,6 +30,8 @@ constexpr double kMoreForQuickest = 0.2;
 constexpr double kLeastRoom = 0.5;
 // With so many workers there are so many patches that both holders of one are often paused.
 constexpr Index kWorkersForThirdHolder = 48;
+// Of the time after which a job that waits for lost patches would be restarted.
+constexpr double kLongestReplacement = 0.5;
 
 // A site gets strips as it has parts to read, so rows that lie in one site are compressed there.
 std::vector<double> shares_of(const std::vector<lu::WorkerSlot>& worker_slots,
@@ -319,7 +321,8 @@ void Compression::await_failure() {
   throw Failure(*failure_);
 }
 
-// Nobody waits for any of this, and whatever fails of it only leaves refinement to the exact passes.
+// Whatever fails of this only leaves refinement to the exact passes. Those cannot stand in for the FP64
+// rung's copy, so that is made again even if nothing is left of it.
 void Compression::place_fine_copy(const Tiling& tiling) {
   const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
   FineSize size{0, 0, fine_copies(services_.settings, worker_group_, job_journal_.attempt())};
@@ -328,7 +331,12 @@ void Compression::place_fine_copy(const Tiling& tiling) {
     size.bytes += made.fine_bytes();
     size.tolerance = std::max(size.tolerance, made.fine_tolerance());
   }
-  if (!fine_layout_ && made_.empty()) return;
+  if (!fine_layout_ && made_.empty()) {
+    const pb::Attempt& attempt = job_journal_.attempt();
+    if (!scheduler::is_fp64_rung(attempt) || attempt.fine_bytes() == 0) return;
+    fine_layout_ = lay_out_fine_copy(worker_slots, likely_holders(tiling.blocks()),
+                                     {attempt.fine_bytes(), attempt.fine_tolerance(), size.copies});
+  }
   if (!fine_layout_) {
     fine_layout_ = lay_out_fine_copy(worker_slots, holders_, size);
     job_journal_.attempt().set_fine_bytes(size.bytes);
@@ -364,15 +372,24 @@ void Compression::place_fine_copy(const Tiling& tiling) {
     request.set_patch(patch);
     for (const Index strip : fine_layout_->strips_of(patch))
       assign(request.add_sources()->mutable_workers(), sources[strip]);
+    if (made_.empty()) being_replaced_[patch] = std::ssize(fine_layout_->holders[patch]);
     for (const WorkerId holder : fine_layout_->holders[patch])
       scope_.spawn([=, this] {
         changed_.wait([this] { return fills_patches_; });
-        std::ignore = worker_group_.call<wire::Done>(holder, request);
+        const auto filled = worker_group_.call<wire::Done>(holder, request);
+        being_replaced_[patch] = filled ? 0 : being_replaced_[patch] - 1;
+        changed_.notify();
       });
   }
 }
 
 void Compression::fill_patches() { fills_patches_ = true, changed_.notify(); }
+
+void Compression::await_replaced_patches() {
+  changed_.wait_for(Seconds(kLongestReplacement * services_.settings.stall_timeout_s), [this] {
+    return std::ranges::all_of(being_replaced_, [](const auto& patch) { return patch.second <= 0; });
+  });
+}
 
 std::vector<std::vector<Index>> Compression::ranks() const {
   std::vector<std::vector<Index>> ranks(holders_.size());

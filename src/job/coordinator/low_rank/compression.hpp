@@ -28,6 +28,8 @@ class Compression {
   // Lets the fine copy's tiles move to their patches, in the background. That keeps every worker busy, so it
   // is best done while the factorisation needs only a few. It may be called again.
   void fill_patches();
+  // Returns once each patch that had been lost is filled, cannot be, or has taken too long.
+  void await_replaced_patches();
   // Throws once a strip that is needed cannot be had, and never returns.
   [[noreturn]] void await_failure();
 
@@ -64,6 +66,7 @@ class Compression {
   Index entries_ = 0, given_up_ = 0;       // of those
   bool judged_ = false;                    // to compress well enough
   bool fills_patches_ = false;
+  std::map<Index, Index> being_replaced_;  // by lost patch: the holders that may yet be the first to fill it
   std::optional<Error> failure_;
   std::optional<FineLayout> fine_layout_;
   Signal changed_;

@@ -19,6 +19,7 @@ constexpr Index kManyWorkers = 320;
 constexpr double kMostUnsavedAmongMany = 0.05;
 // In which a worker whose call has failed may turn out to be lost.
 constexpr Seconds kTimeToBlame{0.5};
+constexpr double kTimeoutsToBlame = 2;  // likewise, one that has been cut off
 constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
@@ -392,6 +393,8 @@ EpochRun::Ending Run::refine() {
   side_by_side([this] { fetch_right_hand_sides(); }, [this] { await_panels(); });
   if (auto attempt_failure = doomed(job_journal_.attempt(), growth_)) return *attempt_failure;
   log_time("The tournament LU", first_step() < history_.steps());
+  const bool needs_fine_copy = scheduler::is_fp64_rung(job_journal_.attempt());
+  if (needs_fine_copy) compression_.await_replaced_patches();
   enter_phase("refining");
   wire::RefineBatch common;
   common.set_epoch(job_journal_.epoch());
@@ -400,6 +403,7 @@ EpochRun::Ending Run::refine() {
   if (const auto& layout = compression_.fine_layout()) {
     *common.mutable_fine_layout() = layout->encode();
     fine.emplace(worker_group_.peers(), job_journal_.epoch(), *layout, *carried_.analysis);
+    if (needs_fine_copy) fine->fail_on_loss(Seconds(kTimeoutsToBlame * services_.settings.failure_timeout_s));
   }
   std::set<WorkerId> sweepers = holders_of(*team_);
   for (const std::vector<WorkerId>& shelf : team_->shelves) sweepers.insert(shelf.begin(), shelf.end());

@@ -50,6 +50,7 @@ std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
                            z.clipped(0, first, z.rows, kMostFineColumns));
   });
   if (!status) {
+    if (time_to_blame_) blame_lost_holder(*time_to_blame_);
     probe("low_rank.went_on_without_fine_copy");
     if (!std::exchange(failed_, true))
       spdlog::warn("Refining without the fine copy: {}", status.error().message);
@@ -57,6 +58,17 @@ std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
   }
   offload(Lane::step, [&] { z = product_->after<E>(op, z); });
   return z;
+}
+
+void DistributedCopy::blame_lost_holder(Seconds within) {
+  std::vector<WorkerId> all;
+  for (const std::vector<WorkerId>& holders : layout_.holders)
+    all.insert(all.end(), holders.begin(), holders.end());
+  const auto blame = [&] {
+    peers_.await_loss_among(all);
+    throw Failure({Code::unavailable, "a patch of the fine copy was lost with its holders"});
+  };
+  race({blame, [&] { sleep_for(within); }}).value();
 }
 
 // The workers after this one in its site, but for those that did not answer last time.

@@ -20,6 +20,10 @@ class DistributedCopy {
   DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis, Index lane = 0,
                   Index turn = 0);
 
+  // A product that fails then throws Failure, if a holder turns out to be lost within that time. So the epoch
+  // ends, and the next one replaces the patch.
+  void fail_on_loss(Seconds within) { time_to_blame_ = within; }
+
   // This must outlive it.
   template <numeric::Entry E>
   numeric::FineCopy<E> as_remote();
@@ -29,6 +33,7 @@ class DistributedCopy {
   std::optional<numeric::Matrix<E>> multiply(numeric::Op op, numeric::View<const E> y);
   template <numeric::Entry E>
   void add_tiled_product(numeric::Op op, numeric::View<const E> x, numeric::View<E> z);
+  void blame_lost_holder(Seconds within);
   std::vector<WorkerId> choose_relays(Index count);
 
   Peers& peers_;
@@ -38,6 +43,7 @@ class DistributedCopy {
   const Index lane_, turn_;
   std::optional<TiledProduct> product_;
   Semaphore preparing_{1};
+  std::optional<Seconds> time_to_blame_;
   bool failed_ = false;
 };
 
