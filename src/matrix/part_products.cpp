@@ -1,5 +1,6 @@
 #include "matrix/part_products.hpp"
 
+#include "numeric/system/doubled_products.hpp"
 #include "numeric/system/wide_products.hpp"
 
 namespace farsolve::matrix {
@@ -134,9 +135,34 @@ std::vector<Buffer> multiply_together(const Rows& rows, std::span<const Part> pa
   return results;
 }
 
-#define INSTANTIATE(E)                                                                            \
-  template Buffer multiply<E>(const Rows&, const Part&, const numeric::Scaling&, numeric::In<E>); \
-  template std::vector<Buffer> multiply_together<E>(                                              \
+template <numeric::Entry E>
+std::vector<Buffer> multiply_doubled(const Rows& rows, std::span<const Part> parts,
+                                     const numeric::Scaling& scaling, std::span<const View<const E>> xs) {
+  std::vector<Buffer> results;
+  for (const Part& part : parts) {
+    std::vector<numeric::Products<E>> sums;
+    for (const View<const E>& x : xs)
+      sums.push_back(
+          numeric::Products<E>::zeros(rows.shape().rows_in(part.index), x.cols, numeric::Summation::doubled));
+    rows.scan_tiles(part, [&](const Tile& tile) {
+      const numeric::Scaling of_tile = scaling_of(tile, scaling);
+      for (std::size_t i = 0; i < xs.size(); ++i)
+        numeric::multiply_rows_into<E>(of_tile, {0, entries_of<E>(tile)},
+                                       xs[i].row_range(tile.first_col, tile.first_col + tile.cols), sums[i],
+                                       0);
+    });
+    for (const auto& [signed_sum, absolute_sum, remainder] : sums)
+      results.push_back(
+          concatenate(std::array{signed_sum.buffer(), absolute_sum.buffer(), remainder.buffer()}));
+  }
+  return results;
+}
+
+#define INSTANTIATE(E)                                                                                       \
+  template std::vector<Buffer> multiply_doubled<E>(const Rows&, std::span<const Part>,                       \
+                                                   const numeric::Scaling&, std::span<const View<const E>>); \
+  template Buffer multiply<E>(const Rows&, const Part&, const numeric::Scaling&, numeric::In<E>);            \
+  template std::vector<Buffer> multiply_together<E>(                                                         \
       const Rows&, std::span<const Part>, const numeric::Scaling&, std::span<const View<const E>>, bool);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)

@@ -21,4 +21,10 @@ std::vector<Buffer> multiply_together(const Rows& rows, std::span<const Part> pa
                                       const numeric::Scaling& scaling,
                                       std::span<const numeric::View<const E>> xs, bool only_signed);
 
+// Likewise, with twice the digits. The remainders follow the absolute sums.
+template <numeric::Entry E>
+std::vector<Buffer> multiply_doubled(const Rows& rows, std::span<const Part> parts,
+                                     const numeric::Scaling& scaling,
+                                     std::span<const numeric::View<const E>> xs);
+
 }  // namespace farsolve::matrix

@@ -25,10 +25,11 @@ SharedScan::SharedScan(const Rows& rows, Index threads, Bytes memory)
 // Until its own product is complete, a caller works for whichever is next.
 template <numeric::Entry E>
 std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
-                                             const numeric::Matrix<E>& x, bool only_signed, Company company) {
+                                             const numeric::Matrix<E>& x, numeric::Summation summation,
+                                             Company company) {
   if (parts.empty()) return {};
-  await_company(company);
-  const auto own = std::make_shared<Product>(Product{x.buffer(), only_signed});
+  await_company(company, parts[0].index);
+  const auto own = std::make_shared<Product>(Product{x.buffer(), summation});
   for (const Part& part : parts) own->unclaimed.emplace(part.index, part);
   const auto complete = [&, count = own->unclaimed.size()] { return own->results.size() == count; };
   products_.push_back(own);
@@ -47,9 +48,9 @@ std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const 
 }
 
 // Products that came one by one would keep the scan going for ever, each with a few columns.
-void SharedScan::await_company(Company company) {
+void SharedScan::await_company(Company company, Index first_part) {
   if (company.size <= 1) return;
-  Arrivals& arrivals = arrivals_[company.departure];
+  Arrivals& arrivals = arrivals_[{company.departure, first_part}];
   arrivals = {arrivals.count + 1, now()};
   const auto is_whole = [&] { return arrivals.count >= company.size; };
   if (is_whole()) return arrived_.notify();
@@ -74,8 +75,9 @@ SharedScan::Group SharedScan::claim() {
     const auto next = leader->unclaimed.lower_bound(next_part_);
     const Part part = (next == leader->unclaimed.end() ? leader->unclaimed.begin() : next)->second;
     std::vector<std::shared_ptr<Product>> wanting;
-    std::ranges::copy_if(products_, std::back_inserter(wanting),
-                         [&](const auto& product) { return product->unclaimed.contains(part.index); });
+    std::ranges::copy_if(products_, std::back_inserter(wanting), [&](const auto& product) {
+      return product->unclaimed.contains(part.index) && product->is_doubled() == leader->is_doubled();
+    });
     if (!group.parts.empty() && wanting != group.products) break;
     group.products = wanting;
     group.parts.push_back(part);
@@ -104,8 +106,12 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
   std::vector<numeric::View<const E>> xs;
   for (const auto& product : group.products)
     xs.push_back(numeric::Matrix<E>(product->x, shape.n, product->x.size() / shape.row_size()));
-  const bool only_signed = std::ranges::all_of(group.products, &Product::only_signed);
-  const std::vector<Buffer> results = multiply_together<E>(rows_, group.parts, scaling, xs, only_signed);
+  const bool only_signed = std::ranges::all_of(group.products, [](const auto& product) {
+    return product->summation == numeric::Summation::only_signed;
+  });
+  const std::vector<Buffer> results =
+      group.products[0]->is_doubled() ? multiply_doubled<E>(rows_, group.parts, scaling, xs)
+                                      : multiply_together<E>(rows_, group.parts, scaling, xs, only_signed);
   for (auto result = results.begin(); const Part& part : group.parts) {
     for (const auto& product : group.products) product->results[part.index] = *result++;
   }
@@ -113,7 +119,8 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
 
 #define INSTANTIATE(E)                                                                                     \
   template std::map<Index, Buffer> SharedScan::multiply<E>(std::span<const Part>, const numeric::Scaling&, \
-                                                           const numeric::Matrix<E>&, bool, Company);
+                                                           const numeric::Matrix<E>&, numeric::Summation,  \
+                                                           Company);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "matrix/rows.hpp"
+#include "numeric/system/products.hpp"
 
 namespace farsolve::matrix {
 
@@ -25,14 +26,17 @@ class SharedScan {
   // fiber, and throws Failure. It waits for its company first.
   template <numeric::Entry E>
   std::map<Index, Buffer> multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
-                                   const numeric::Matrix<E>& x, bool only_signed, Company company);
+                                   const numeric::Matrix<E>& x, numeric::Summation summation,
+                                   Company company);
 
  private:
   struct Product {
     Buffer x;
-    bool only_signed;
+    numeric::Summation summation;
     std::map<Index, Part> unclaimed;
     std::map<Index, Buffer> results;
+
+    bool is_doubled() const { return summation == numeric::Summation::doubled; }
   };
   // Each of the parts is wanted by each of the products.
   struct Group {
@@ -45,7 +49,7 @@ class SharedScan {
     Instant last{};
   };
 
-  void await_company(Company company);
+  void await_company(Company company, Index first_part);
   bool has_work() const;
   Group claim();
   void release(const Group& group);
@@ -57,7 +61,7 @@ class SharedScan {
   std::list<std::shared_ptr<Product>> products_;
   Index groups_ = 0;  // under way
   Index next_part_ = 0;
-  std::map<Index, Arrivals> arrivals_;  // by departure
+  std::map<std::pair<Index, Index>, Arrivals> arrivals_;  // by departure and first part
   Signal changed_, arrived_;
 };
 

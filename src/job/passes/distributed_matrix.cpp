@@ -151,7 +151,8 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
   std::optional<Buffer> narrow;
   wire::ReadParts common;
   common.set_task(task);
-  const bool is_product = task == wire::ReadParts::MULTIPLY || task == wire::ReadParts::MULTIPLY_SIGNED;
+  const bool is_product = task == wire::ReadParts::MULTIPLY || task == wire::ReadParts::MULTIPLY_SIGNED ||
+                          task == wire::ReadParts::MULTIPLY_DOUBLED;
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
   // A copy, since it may be replaced while it waits.
   if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene();

@@ -19,6 +19,8 @@ using Rules = std::span<const Lateness>;
 constexpr Lateness kAlone[]{{2, 1.5, Seconds(0.1)}, {8, 1.1, Seconds(0.06)}};
 // If all of a company turned to many other copies, the reading from disk would make yet more readers late.
 constexpr Lateness kInCompany[]{{2, 2, Seconds(0.5)}, {8, 1.25, Seconds(0.2)}, {20, 1.05, Seconds(0.2)}};
+// Of the pass so far: how long a substitute waits for the next of a company.
+constexpr double kWaitAtSubstitute = 0.05;
 // Few, since the late reader may answer at any moment. But a company asks for all at once, so that one
 // read serves many of its members.
 constexpr Index kPartsPerSubstitute = 2, kTurnsOfSubstitutes = 4, kPartsPerLastOne = 64;
@@ -49,7 +51,6 @@ class HedgedPass {
   }
 
   void run() {
-    const Instant began = now();
     Deal first = deal(false);
     for (const auto& [worker, parts] : first) {
       first_dealt_[worker] = std::ssize(parts);
@@ -71,10 +72,10 @@ class HedgedPass {
       const bool early = late_at && now() < *late_at;
       changed_.wait_for(early ? *late_at - now() : kUntilDone, [this] { return news_; });
       status_.value();
-      if (!for_half && 2 * open_.size() <= parts_.size()) for_half = now() - began;
-      if (open_.empty()) return dismiss_late_readers(), explain(*for_half, now() - began);
+      if (!for_half && 2 * open_.size() <= parts_.size()) for_half = now() - began_;
+      if (open_.empty()) return dismiss_late_readers(), explain(*for_half, now() - began_);
       for (const Lateness& rule : common_.has_company() ? Rules(kInCompany) : Rules(kAlone)) {
-        const Instant due = began + rule.factor * (now() - began) + rule.margin;
+        const Instant due = began_ + rule.factor * (now() - began_) + rule.margin;
         if (std::ssize(open_) * rule.parts_per_open <= std::ssize(parts_))
           late_at = std::min(due, late_at.value_or(due));
       }
@@ -184,7 +185,9 @@ class HedgedPass {
 
   void read(WorkerId worker, std::vector<Index> parts, bool is_first) {
     wire::ReadParts request = common_;
-    if (!is_first && request.has_company()) request.mutable_company()->clear_size();
+    // The others of the company find the same readers late, at about the same time.
+    if (!is_first && request.has_company())
+      request.mutable_company()->set_patience_s(kWaitAtSubstitute * Seconds(now() - began_).count());
     const auto planned =
         std::ranges::stable_partition(parts, [&](Index part) { return parts_[part].planned_for != worker; });
     for (const Index part : std::span(parts.begin(), planned.begin()))
@@ -212,6 +215,7 @@ class HedgedPass {
   const wire::ReadParts& common_;
   const BroadcastTree& tree_;
   const TakeResults& take_;
+  const Instant began_ = now();
   std::map<Index, OpenPart> open_;
   std::vector<Index> calls_to_ = std::vector<Index>(peers_.size());  // under way
   std::vector<Index> first_dealt_ = std::vector<Index>(peers_.size());

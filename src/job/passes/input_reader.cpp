@@ -12,7 +12,6 @@
 #include "numeric/low_rank/ordering/neighbours.hpp"
 #include "numeric/low_rank/panel.hpp"
 #include "numeric/system/adjoint_products.hpp"
-#include "numeric/system/doubled_products.hpp"
 #include "numeric/transposed_scaling.hpp"
 
 namespace farsolve::job {
@@ -161,7 +160,6 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
     results = with_entry(rows_.shape().dtype, [&]<class E>(E) {
       if (is_adjoint) return multiply_adjoint<E>(rows, request, shared), Results();
       if (request.task() == wire::ReadParts::MEASURE_ROWS) return measure_rows<E>(rows, shared);
-      if (request.task() == wire::ReadParts::MULTIPLY_DOUBLED) return multiply_doubled<E>(rows, shared);
       if (request.task() == wire::ReadParts::FIND_NEIGHBOURS) return find_neighbours<E>(rows, shared);
       return multiply<E>(rows, shared, request);
     });
@@ -185,32 +183,19 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
                                            const wire::ReadParts& request) {
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
   const numeric::Scaling scaling = stored_scaling();
-  if (x.cols > numeric::kFewColumns || request.has_company()) {
+  using numeric::Summation;
+  const Summation summation = request.task() == wire::ReadParts::MULTIPLY_DOUBLED  ? Summation::doubled
+                              : request.task() == wire::ReadParts::MULTIPLY_SIGNED ? Summation::only_signed
+                                                                                   : Summation::working;
+  if (x.cols > numeric::kFewColumns || request.has_company() || summation == Summation::doubled) {
     const wire::Company& company = request.company();
     validate(company.patience_s() >= 0 && company.patience_s() <= kUntilDone.count(), "patience ends");
-    return scan_.multiply(rows.parts(), scaling, x, request.task() == wire::ReadParts::MULTIPLY_SIGNED,
+    return scan_.multiply(rows.parts(), scaling, x, summation,
                           {company.departure(), company.size(), Seconds(company.patience_s())});
   }
   Results results;
   rows.for_each_part(
       [&](const matrix::Part& part) { results[part.index] = matrix::multiply<E>(rows, part, scaling, x); });
-  return results;
-}
-
-template <numeric::Entry E>
-InputReader::Results InputReader::multiply_doubled(const matrix::Rows& rows, const Buffer& x_bytes) const {
-  const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
-  const numeric::Scaling scaling = stored_scaling();
-  Results results;
-  rows.for_each_part([&](const matrix::Part& part) {
-    const auto sums =
-        numeric::Products<E>::zeros(rows.shape().rows_in(part.index), x.cols, numeric::Summation::doubled);
-    rows.scan_tiles(part, [&](const Tile& tile) {
-      numeric::multiply_rows_into<E>(matrix::scaling_of(tile, scaling), {0, entries_of<E>(tile)},
-                                     x.row_range(tile.first_col, tile.first_col + tile.cols), sums, 0);
-    });
-    results[part.index] = pack(sums);
-  });
   return results;
 }
 

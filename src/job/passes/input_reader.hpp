@@ -46,8 +46,6 @@ class InputReader {
   template <numeric::Entry E>
   Results multiply(const matrix::Rows& rows, const Buffer& x_bytes, const wire::ReadParts& request);
   template <numeric::Entry E>
-  Results multiply_doubled(const matrix::Rows& rows, const Buffer& x_bytes) const;
-  template <numeric::Entry E>
   Results find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing);
   template <numeric::Entry E>
   Results measure_rows(const matrix::Rows& rows, const Buffer& encoded_scaling) const;

@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
+#include "job/protocol/decoding_time.hpp"
 #include "job/protocol/packed_columns.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 
@@ -19,7 +20,7 @@ constexpr Bytes kLeastSharedX = kMiB;
 constexpr Index kBatchesThatPay = 64, kTransposedBatchesThatPay = 8;
 // A batch that is left behind costs a pass of its own, which takes several times as long as a read.
 constexpr double kReadsWorthWaiting = 8, kReadBytesPerS = 2e9;
-constexpr Seconds kLeastPatience{0.1}, kMostPatience{120};
+constexpr Seconds kLeastPatience{0.1};
 // A b of fewer full batches passes through the coordinator quickly enough.
 constexpr Index kBatchesWorthSpreading = 2;
 constexpr Index kBlocksPerStorer = 2;  // at once
@@ -38,14 +39,14 @@ Index least_width(const Settings& settings, const pb::Job& job) {
   return ceil_div(full_width(settings, job), 3);
 }
 
-Seconds patience_for(const pb::Job& job, const WorkerGroup& worker_group) {
+Seconds patience_for(const pb::Job& job, const matrix::Shape& shape, const WorkerGroup& worker_group) {
   if (job.options().transpose()) return {};
   double threads = 0;
   for (const Member& member : worker_group.members()) threads += double(member.threads);
   const Seconds per_entry(double(entry_bytes(job.matrix().dtype())) / kReadBytesPerS +
                           1e-9 * job.matrix().computed().ns_per_entry());
-  return std::clamp(kReadsWorthWaiting * per_entry * double(job.n() * job.n()) / threads, kLeastPatience,
-                    kMostPatience);
+  const Seconds read = per_entry * double(job.n() * job.n()) + time_to_decode(shape, job.n());
+  return std::max(kReadsWorthWaiting * read / threads, kLeastPatience);
 }
 
 }  // namespace
@@ -58,8 +59,8 @@ Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::
       matrix_(matrix),
       common_(std::move(common)),
       slab_holders_(std::move(slab_holders)),
-      lockstep_(patience_for(job, worker_group)) {
-  common_.set_patience_s(lockstep_.patience().count());
+      lockstep_(patience_for(job, matrix.shape(), worker_group)) {
+  common_.set_patience_s(lockstep_.most_patience().count());
   pb::Job& shape = *common_.mutable_job();
   shape.set_id(job.id());
   shape.set_n(job.n());

@@ -8,13 +8,15 @@
 namespace farsolve::job {
 
 // Has the batches that are refined side by side set out on their passes together, so that one read of A
-// serves them all. A pass departs when no member is on its way to one, or when one has waited for the whole
-// `patience`. Whoever misses it is not waited for again until it has shown up. The job ends no sooner than
-// that one, so it then waits for nobody, unless others are waiting too.
+// serves them all. A pass departs when no member is on its way to one. The job ends no sooner than its
+// slowest batch, so waiting costs little, while a batch that is left behind costs every reader a pass of its
+// own. That happens only once a member has waited for as long as its own way took, and for the least
+// `patience`. Whoever misses a pass is not waited for again until it has shown up.
 class Lockstep {
  public:
   explicit Lockstep(Seconds patience) : patience_(patience) {}
-  Seconds patience() const { return patience_; }
+  // No member waits longer.
+  Seconds most_patience() const;
 
   // It is on its way to a pass from the start.
   class Member {
@@ -33,13 +35,13 @@ class Lockstep {
 
     Lockstep& all_;
     State state_ = State::on_its_way;
+    Instant set_out_ = now();
     wire::Company company_;
   };
 
  private:
   Index count(Member::State state) const;
-  wire::Company next_company(Index size);
-  void depart();
+  void depart(Seconds patience);
 
   const Seconds patience_;
   std::list<Member*> members_;

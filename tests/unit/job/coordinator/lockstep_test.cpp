@@ -42,8 +42,16 @@ TEST(Lockstep, AMemberThatLeavesIsNotWaitedFor) {
   EXPECT_EQ(departures({{1}, {1, 1}}), Told({" 1:2", " 1:2 4:1"}));
 }
 
-TEST(Lockstep, AStragglerCostsTheOthersTheirPatienceOnlyOnceAndThenWaitsForNobody) {
-  EXPECT_EQ(departures({{1, 1, 20}, {30}}), Told({" 11:1 12:1 32:1", " 30:1"}));
+TEST(Lockstep, AStragglerCostsTheOthersTheirPatienceOnlyOnceAndThenJoinsTheirNextPass) {
+  EXPECT_EQ(departures({{1, 1, 20}, {30}}), Told({" 11:1 12:1 32:2", " 32:2"}));
+}
+
+TEST(Lockstep, StragglersShareAPass) {
+  EXPECT_EQ(departures({{1, 20}, {24}, {26}, {28}}), Told({" 11:1 31:4", " 31:4", " 31:4", " 31:4"}));
+}
+
+TEST(Lockstep, AMemberWaitsForAsLongAsItsOwnWayTook) {
+  EXPECT_EQ(departures({{30}, {55}, {70}}), Told({" 60:2", " 60:2", " 70:1"}));
 }
 
 TEST(Lockstep, AStragglerJoinsThoseThatAreWaiting) {
