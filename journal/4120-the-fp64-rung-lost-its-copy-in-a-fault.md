@@ -25,7 +25,7 @@ We considered ending the attempt as `checkpoint_lost`. That is shorter, but fact
 - `unmatched-ties` with seed 5 takes 94 passes on 8 workers without rounds, **with no fault**, and 9 on 4 workers or with rounds. We blamed a power cut twice before we ran it without one. Its condition is 1.1e12, and 87 of the passes are on the stored matrix. Ten other seeds took 2 to 8 with `--here`.
 - Both patches of a matrix on the rung tried its factors, gave up as `ill_conditioned`, and climbed the ladder again. A worker was killed in each.
 - An upload that waits for room exits with 3 seconds after a power cut, where one that has begun waits a minute.
-- The audit once saw a dense job of order 300 lose 16.4 s against a budget of 15. Its epoch lasted 23 s and logged no failed snapshot, so neither a slow store nor a full disk explains it. Power cuts of such a job, with and without a site's cut and with round trips of 120 to 400 ms, lost 7.5 to 12.4 s. We did not roll disks back, as the audit had.
+- The audit once saw a dense job of order 300 lose 16.4 s against a budget of 15. Its epoch lasted 23 s and logged no failed snapshot, so neither a slow store nor a full disk explains it. Power cuts of such a job, with and without a site's cut and with round trips of 120 to 400 ms, lost 4.7 to 12.4 s in six runs. We did not roll disks back, as the audit had.
 
 **A `Blocks` whose function returned the transpose** was solved in silence by `here=True`, since its one block was square. A cluster refused it only because it first asks for one row.
 
