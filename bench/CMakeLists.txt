@@ -26,9 +26,6 @@ target_link_libraries(forecast PRIVATE lu)
 add_executable(model_bench model/main.cpp)
 target_link_libraries(model_bench PRIVATE scheduler)
 
-add_executable(ledger_bench model/ledger.cpp)
-target_link_libraries(ledger_bench PRIVATE node)
-
 # A peer, from Debian's libhmat-oss-dev, which nothing else needs.
 find_library(hmat hmat)
 if(hmat AND TARGET dam_model)

@@ -13,7 +13,7 @@ from farsolve_machines.day.schedule import Day
 from . import (answer, burst, compare, crowd, dashboard, day, formats, gallery, layouts, model, solve, upkeep,
                upload)
 from . import bad_links, beside_uploads
-from . import patches, predicted_day
+from . import patches
 from . import computed, held, here
 from . import stand_ins
 from .case import ROOT, Case
@@ -186,15 +186,6 @@ def add_many_jobs(commands: Commands) -> None:
     Day.add_options(played)
     played.add_argument("--records", type=Path, metavar="FOLDER", help="keep the day's record and the logs")
     played.add_argument("--estimates", action="store_true", help="ask for one as each matrix arrives")
-
-    whole = command(commands, "predict", "the sweep day, from the record of its busiest quarter of an hour",
-                    lambda parser: parser.add_argument("record", type=Path, metavar="RECORD.json"),
-                    lambda asked: predicted_day.benchmark(asked.record, asked.measured_gbit, asked.gbit,
-                                                          asked.disk_gb))
-    whole.add_argument("--disk-gb", nargs="+", type=float, default=[24.4],
-                       help="free on each of 256 workers, at the full size; the first is the record's")
-    whole.add_argument("--measured-gbit", type=float, default=1000, help="the record's cap between two sites")
-    whole.add_argument("--gbit", nargs="+", type=float, default=[10, 2.2, 1], help="the caps to predict for")
 
     hard = command(commands, "gallery", "every example family, beside LAPACK", method_options,
                    lambda asked: gallery.benchmark(Case.of(asked), asked.sizes, asked.families,

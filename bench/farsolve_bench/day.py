@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any
@@ -19,33 +19,45 @@ from farsolve_audit.promises.evidence import Violation
 from farsolve_audit.recorder import Recorder
 from farsolve_audit.storm import check_folder
 from farsolve_lab import Cluster, Node
-from farsolve_machines.day import report
+from farsolve_lab.line import Line, Shape
+from farsolve_machines.day import office_day, report
 from farsolve_machines.day.leader import DayLeader
 from farsolve_machines.day.participant import Participant
 from farsolve_machines.day.schedule import Day
+from farsolve_machines.day.sender import send_own_jobs
 from farsolve_machines.machine import Machine
 
 from . import estimates
 from .case import Case
 from .table import Table
 
-CUT_S = 30
+OFFICE_MTU, OFFICE_QUEUE_MS = 9000, 50
 AUDITED_CLIENTS, AUDITED_N = 2, 600
 
 
+def _host(number: int) -> str:
+    """A loopback address, for the rendezvous with the others."""
+    return f"127.{1 + os.getpid() % 250}.{1 + number // 250}.{1 + number % 250}"
+
+
 class LocalMachine(Machine):
-    """One worker of a local cluster. Its host is a loopback address, for the rendezvous with the others."""
+    """One worker of a local cluster. Those that are numbered beyond the workers are the offices."""
 
-    turn = threading.Lock()  # to kill, wipe or restart a worker
+    turn = threading.Lock()  # to kill or restart a worker
 
-    def __init__(self, cluster: Cluster, workers: list[Node], number: int, folder: Path) -> None:
-        hosts = [f"127.{1 + os.getpid() % 250}.{1 + i // 250}.{1 + i % 250}" for i in range(len(workers))]
-        super().__init__(cluster.program, folder / str(number), hosts[number])
+    def __init__(self, cluster: Cluster, workers: list[Node], lines: list[Line], number: int,
+                 folder: Path) -> None:
+        super().__init__(cluster.program, folder / str(number), _host(number))
         self.folder.mkdir()
         (self.folder / "client.toml").symlink_to(cluster.config)
-        self.nodes = [asdict(worker) | {"host": host} for worker, host in zip(workers, hosts)]
-        self.workers = {host: worker.name for worker, host in zip(workers, hosts)}
-        self._cluster, self._node = cluster, workers[number]
+        self.nodes = [asdict(worker) | {"host": _host(k)} for k, worker in enumerate(workers)]
+        self.workers = {_host(k): worker.name for k, worker in enumerate(workers)}
+        self.other_senders = [_host(len(workers) + k) for k in range(len(lines))]
+        self._cluster = cluster
+        if number < len(workers):
+            self._node = workers[number]
+        else:
+            self.inside = lines[number - len(workers)].inside
 
     @property
     def worker_pid(self) -> int:
@@ -72,27 +84,41 @@ class LocalMachine(Machine):
             self._cluster.restart(self.worker)
 
 
-def _strike(cluster: Cluster, day: Day, log: FaultLog) -> None:
-    """During the sweep a site is cut off, and later a disk is lost."""
-    time.sleep(day.length_s / 4)
-    site, worker = cluster.sites()[-1], cluster.workers()[1]
+@contextmanager
+def _office_lines(cluster: Cluster, day: Day) -> Iterator[list[Line]]:
+    """None of them ends at the site that is cut off."""
+    sites = cluster.sites()[:-1]
+    shapes = [Shape(each.mbit, each.rtt_ms, OFFICE_QUEUE_MS, each.loss_percent) for each in day.offices()]
+    with ExitStack() as stack:
+        yield [stack.enter_context(Line(cluster, shape, sites[k % len(sites)], OFFICE_MTU))
+               for k, shape in enumerate(shapes if day.office else [])]
+
+
+def _strike(cluster: Cluster, day: Day, lines: list[Line], log: FaultLog) -> None:
+    """At the peak a line is dead for a while, and then a site is cut off."""
+    origin, site = time.monotonic(), cluster.sites()[-1]
+
+    def sleep_until(clock_s: float) -> None:
+        time.sleep(max(0, origin + clock_s - time.monotonic()))
+
+    for clock_s, is_down in zip(day.during_peak(office_day.DEAD_LINE_S), (True, False)):
+        sleep_until(clock_s)
+        lines[office_day.DEAD_OFFICE].reshape(down=is_down)
+    cut_s, healed_s = day.during_peak(office_day.SITE_CUT_S)
+    sleep_until(cut_s)
     cluster.cut(site)
     with log.during("cut", [site], cluster.workers(site)):
-        time.sleep(CUT_S)
+        sleep_until(healed_s)
     cluster.heal()
-    time.sleep(day.length_s / 4)
-    with LocalMachine.turn:
-        cluster.wipe(worker)
-        with log.during("wipe", [worker]):
-            cluster.restart(worker)
 
 
 @contextmanager
-def _audited(cluster: Cluster, day: Day, folder: Path, violations: list[Violation]) -> Iterator[None]:
+def _audited(cluster: Cluster, day: Day, lines: list[Line], folder: Path,
+             violations: list[Violation]) -> Iterator[None]:
     """The audit's users work meanwhile, and their record is checked at the end."""
     recorder = Recorder(cluster.program, cluster.config, folder)
     with running_load(recorder, Load(day.seed, AUDITED_CLIENTS, AUDITED_N)), ThreadPoolExecutor(1) as thread:
-        strikes = thread.map(_strike, [] if day.calm else [cluster], [day], [FaultLog(recorder)])
+        strikes = thread.map(_strike, [] if day.calm else [cluster], [day], [lines], [FaultLog(recorder)])
         yield
         list(strikes)
     final_phase(recorder)
@@ -113,14 +139,16 @@ def _keeping(cluster: Cluster, folder: Path, records: Path) -> Iterator[None]:
 
 def _play(case: Case, day: Day, records: Path | None, with_estimates: bool,
           violations: list[Violation]) -> report.Record:
-    with (case.cluster() as cluster, case.folder() as folder,
-          ThreadPoolExecutor(case.workers + 1) as threads,
+    with (case.cluster() as cluster, case.folder() as folder, _office_lines(cluster, day) as lines,
+          ThreadPoolExecutor(case.workers + len(lines) + 1) as threads,
           _keeping(cluster, folder, records) if records else nullcontext(),
           nullcontext(with_estimates and cluster.ask("estimate", day.n)),  # only an idle one is measured
-          _audited(cluster, day, folder / "audit", violations) if day.sweep else nullcontext()):
+          _audited(cluster, day, lines, folder / "audit", violations) if day.office else nullcontext()):
         workers = cluster.nodes("worker")
-        machines = [LocalMachine(cluster, workers, number, folder) for number in range(len(workers))]
-        participants = threads.map(lambda machine: Participant(machine, day).play(), machines)
+        machines = [LocalMachine(cluster, workers, lines, number, folder)
+                    for number in range(len(workers) + len(lines))]
+        participants = threads.map(lambda machine: send_own_jobs(machine, day) if machine.inside
+                                   else Participant(machine, day).play(), machines)
         leader = DayLeader(machines[0], day)
         said = threads.submit(estimates.ask_at_arrivals, cluster, day.arrivals(len(workers)) * with_estimates)
         record = leader.play() | {"estimates": said.result()}
@@ -135,7 +163,7 @@ def benchmark(case: Case, day: Day, records: Path | None, with_estimates: bool) 
     record = _play(case, day, records, with_estimates, violations)
     passed = report.passed(record) and not violations
     figures = report.summary(record) | {"passed": "yes" if passed else "NO"}
-    return [Table("Each job, in seconds.", report.job_rows(record)),
+    return [*report.job_tables(record),
             *([estimates.table(record)] if with_estimates else []),
             Table("Broken promises.", [{"rule": each.rule, "how": each.detail} for each in violations]),
             Table(f"{day}, on {case.workers} workers, {case.rtt_ms} ms and {case.mbit:g} Mbit/s apart.",

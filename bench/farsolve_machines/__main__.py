@@ -9,14 +9,12 @@ import time
 from pathlib import Path
 from typing import Any
 
-from farsolve_bench.table import Table
-
 from . import load_cases, models, plain_tcp, recorder, report
 from .day import report as day_report
 from .day.leader import DayLeader
 from .day.participant import Participant
 from .day.schedule import Day
-from .day.sender import send_own_matrices
+from .day.sender import send_own_jobs
 from .lone_client import send_alone
 from .machine import Machine
 from .run import Job, lead, take_part
@@ -30,7 +28,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--folder", type=Path, required=True, help="for configuration, logs and records")
     parser.add_argument("--host", default=socket.gethostname(), help="this machine's name in the inventory")
     parser.add_argument("--sender", action="append", default=[],
-                        help="a host without a worker; the first leads all but `run`, and `day` takes more")
+                        help="a host without a worker; the first leads all but `run`, and `day` takes more. "
+                             "In an office day those are the offices, in their order")
     commands = parser.add_subparsers(dest="command", required=True)
     plan = commands.add_parser("plan", help="on one machine only: fill the folder with every node's files")
     plan.add_argument("inventory", type=Path)
@@ -71,6 +70,7 @@ def parse() -> argparse.Namespace:
     day = commands.add_parser("day", help="a compressed working day, or a burst; one machine reports")
     day.add_argument("-n", type=int, default=64000, help="the largest order; the smallest is a quarter of it")
     Day.add_options(day)
+    day.add_argument("--begin-at-s", type=float, default=0, help="a Unix time, for faults from outside")
     tcp = commands.add_parser("tcp", help="what plain TCP carries from the sender to all the workers' hosts")
     tcp.add_argument("--length-s", type=float, default=20)
     record = commands.add_parser("record", help="write down this machine's counters, beside any benchmark")
@@ -83,16 +83,16 @@ def parse() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def play_day(machine: Machine, day: Day) -> None:
+def play_day(machine: Machine, day: Day, begin_at_s: float) -> None:
     if machine.host in machine.other_senders:
-        return send_own_matrices(machine, day)
+        return send_own_jobs(machine, day)
     if machine.host != machine.leader:
         return Participant(machine, day).play()
     if machine.host in machine.workers:
         threading.Thread(target=lambda: Participant(machine, day).play(), daemon=True).start()
-    record = DayLeader(machine, day).play()
+    record = DayLeader(machine, day, begin_at_s).play()
     (machine.folder / f"day{day.seed}.json").write_text(json.dumps(record))
-    print(Table("Each job, in seconds.", day_report.job_rows(record)))
+    print(*day_report.job_tables(record), sep="\n")
     print("\n".join(f"{name}: {value}" for name, value in day_report.summary(record).items()))
     raise SystemExit(0 if day_report.passed(record) else 1)
 
@@ -130,7 +130,7 @@ def main() -> None:
     if options.command == "where":
         return print(where.describe(options.records, options.status, options.timeline))
     if options.command == "day":
-        return play_day(machine, Day.of(options))
+        return play_day(machine, Day.of(options), options.begin_at_s)
     if options.command == "tcp":
         if rate := plain_tcp.bytes_per_s(machine, options.length_s):
             print(f"plain TCP: {rate / 1e6:.0f} MB/s")

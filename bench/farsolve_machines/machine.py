@@ -13,6 +13,7 @@ import time
 import tomllib
 import urllib.request
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -33,12 +34,13 @@ def _end_commands() -> None:
         process.kill()
 
 
-def _run(command: list[str], environment: dict[str, str]) -> subprocess.CompletedProcess[str]:
+def _run(command: list[str], environment: dict[str, str],
+         timeout_s: float | None = None) -> subprocess.CompletedProcess[str]:
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                           text=True) as process:
         _commands.add(process)
         try:
-            stdout, stderr = process.communicate()
+            stdout, stderr = process.communicate(timeout=timeout_s)
         finally:
             process.kill()
             _commands.remove(process)
@@ -52,12 +54,21 @@ class Machine:
         self.program, self.folder, self.host = program, folder, host
         self._sender, *self.other_senders = senders or [""]
         self.refusals = 0  # commands that found the cluster unavailable
+        self.inside: list[str] = []  # the words that put a command on this machine
+
+    def _command(self, words: Sequence[object], timeout_s: float | None = None) -> Any:
+        return _run([*self.inside, str(self.program), "--json", *map(str, words)],
+                    os.environ | {"FARSOLVE_CONFIG": str(self.folder / "client.toml")}, timeout_s)
+
+    def interrupt(self, after_s: float, *words: object) -> None:
+        """Kills the command then, unless it has ended."""
+        with suppress(subprocess.TimeoutExpired):
+            self._command(words, after_s)
 
     def ask(self, *words: object) -> Any:
         """Repeats a command whose exit code says that this is safe, as a user would."""
-        environment = os.environ | {"FARSOLVE_CONFIG": str(self.folder / "client.toml")}
         for _ in range(TRIES):
-            done = _run([str(self.program), "--json", *map(str, words)], environment)
+            done = self._command(words)
             if done.returncode == 0:
                 return json.loads(done.stdout)
             print(f"{words}: exit {done.returncode}: {done.stderr.strip()}", file=sys.stderr, flush=True)

@@ -11,7 +11,7 @@
 #include "cli/solve_here.hpp"
 #include "cli/submit_options.hpp"
 #include "client/jobs.hpp"
-#include "client/rows/generated_rows.hpp"
+#include "client/rows/generated_columns.hpp"
 #include "client/sweep/sweep.hpp"
 #include "client/upload/model_file.hpp"
 #include "client/upload/piped_upload.hpp"
@@ -40,9 +40,14 @@ struct Input {
       misuse(
           "give A.npy and b.npy, or --matrix-of ID and b.npy, or --model PROGRAM, or --example NAME and --n "
           "N");
-    if (!options.example.empty()) {
-      const auto rows = std::make_shared<client::GeneratedRows>(
-          examples::make_example(options.example, options.n, options.seed).value());
+    const auto make = [name = options.example, n = options.n, seed = options.seed] {
+      return examples::make_example(name, n, seed).value();
+    };
+    if (options.by_columns) {
+      if (options.files.empty()) misuse("--by-columns needs b.npy");
+      a = std::make_shared<client::GeneratedColumns>(make);
+    } else if (!options.example.empty()) {
+      const auto rows = std::make_shared<client::GeneratedRows>(make());
       a = rows, b = {rows, &rows->rhs()};
     } else if (own_matrix) {
       a = client::open_array(options.files.front(), Wanted::matrix).value();
@@ -277,6 +282,10 @@ void add_input_options(CLI::App& command, Options& options) {
   CLI::Option* order =
       command.add_option("--n", options.n, "The example's order")->check(CLI::Range(Index(1), kMaxOrder));
   order->needs(example->needs(order)->excludes(lender));
+  command
+      .add_flag("--by-columns", options.by_columns,
+                "For benchmarks: the example's rows are A's columns. It is slow unless A is coded")
+      ->needs(example);
   CLI::Option* model = add_model_options(command, options)->excludes(lender, example);
   command.add_option("--parameter", options.parameter, "The number that the model gets; by default 0")
       ->check(CLI::Number)

@@ -41,6 +41,7 @@ std::unique_ptr<RowSource> open_scales(const SubmitOptions& options) {
 std::string origin_of(const SubmitOptions& options) {
   std::string facts = fmt::format("{} {} {} {} {}", options.example, options.n, options.seed,
                                   options.transpose, options.conjugate);
+  if (options.by_columns) facts += " by columns";
   const std::vector<std::string> scales(options.scales.has_value(), options.scales.value_or(""));
   for (const auto& names : {options.files, options.patch.rows, options.patch.cols, scales}) {
     for (const std::string& name : names) {

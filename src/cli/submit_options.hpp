@@ -44,6 +44,7 @@ struct SubmitOptions {
   bool stay = false;
   std::string example;
   examples::Seed seed = kDefaultSeed;
+  bool by_columns = false;
 };
 
 [[noreturn]] void misuse(const std::string& message);

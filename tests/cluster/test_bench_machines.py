@@ -104,15 +104,13 @@ def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
     assert json.loads(alone.wait().checked().stdout)["verified"]
 
 
-def test_two_senders_play_a_quarter_of_the_sweep_day_from_which_the_whole_is_predicted(
-        on_every_machine: OnEveryMachine, scratch: Path) -> None:
-    senders = [host + "0" for host in HOSTS[:2]]
+def test_two_offices_play_the_peak_of_the_office_day(on_every_machine: OnEveryMachine, scratch: Path) -> None:
+    senders = [host + "0" for host in HOSTS[:3]]  # the first only leads
     on_every_machine("start", scratch / "plan", hosts=senders)
-    report = on_every_machine(*(f"--sender={host}" for host in senders), "day", "--sweep", "quarter",
+    report = on_every_machine(*(f"--sender={host}" for host in senders), "day", "--office", "peak",
                               "--seed", 8, "-n", 2400, "--length-s", 2, "--calm", hosts=senders + HOSTS)
-    assert "verified: 9 of 9" in report and "-change" in report and "not acknowledged: 0" in report
-    days = Running(ROOT / "bench/run", "predict", scratch / senders[0] / "day8.json", "--gbit", 1)
-    assert re.search(r"\| 1 +\| one site +\| \d", days.wait().checked().stdout)
+    assert "verified: 12 of 12" in report and "not acknowledged: 0" in report
+    assert report.count("| columns ") == 6 and "waits within ten minutes: 12 of 12" in report
 
 
 def test_the_rows_of_a_machine_lost_in_the_check_are_checked_by_another(

@@ -10,7 +10,7 @@ BUSY_USERS = ("user1", "user2", "user3")
 @dataclass(frozen=True)
 class Crash:
     victim: int      # among the workers, in the order of their names
-    fraction: float  # of the job's steps; in a burst or a sweep day, of its whole solve
+    fraction: float  # of the job's steps; in a burst or an office day, of its whole solve
     down_s: float
 
     @staticmethod
@@ -29,5 +29,7 @@ class Arrival:
     matrix_of: str | None
     crash: Crash | None
     loads: int = 1
-    changed_share: str | None = None  # of the rows of `matrix_of`, as `farsolve example --share` takes it
-    keep_s: int = 0
+    office: int = 0
+    by_columns: bool = False  # only rows are cheap to generate, so A is the transpose, and is solved as such
+    restart_after_s: float | None = None  # of its sender
+    aim_s: float = 0  # for its wait

@@ -1,7 +1,6 @@
 """What one machine does besides: solves or commits each job, and times its answer."""
 
 import sys
-import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +8,6 @@ from contextlib import suppress
 from dataclasses import asdict, replace
 from http.client import HTTPException
 from itertools import repeat
-from pathlib import Path
 from queue import SimpleQueue
 from typing import Any
 
@@ -18,33 +16,30 @@ from ..npy import write_loads
 from ..rendezvous import Leader, Line
 from ..watch import ENDINGS
 from .arrival import Arrival
-from .changes import Springs, write_change
 from .schedule import Day
-from .sender import birthplaces, keep_option, solve, solve_whole
+from .sender import MOST_RESENDS, Outcome, Sender, birthplaces
 
 POLL_PERIOD_S = 0.25
 POLLS_AT_ONCE = 2  # or a long queue would swamp the worker that is asked
 COMMITTED_ALREADY = 4
-NO_SUCH_MATRIX, MOST_RESENDS = 5, 3
 STATUSES_AT_ONCE = 8
 ACKNOWLEDGEMENT_S = 300  # for which those that are still due are awaited, after the last answer
-PREPARATION_S = 60  # for writing the rows of a change
 
 
 class DayLeader:
-    def __init__(self, machine: Machine, day: Day) -> None:
+    def __init__(self, machine: Machine, day: Day, begin_at_s: float = 0) -> None:
+        """It returns as the day begins: once all machines are there, and no sooner than that Unix time."""
         self._machine, self._day = machine, day
         self._arrivals = day.arrivals(len(machine.workers))
         self._birthplaces = birthplaces(machine, day)
-        self._successes: dict[str, SimpleQueue[bool]] = {job.id: SimpleQueue() for job in self._arrivals}
+        self._outcomes: dict[str, SimpleQueue[Outcome]] = {job.id: SimpleQueue() for job in self._arrivals}
         self._polling = threading.Semaphore(POLLS_AT_ONCE)
-        self._resends = {job.id: 0 for job in self._arrivals}
-        self._submitted = {job.id: threading.Event() for job in self._arrivals}
+        self._sender = Sender(machine, day, self._clock_s)
         self._ended = {job.id: threading.Event() for job in self._arrivals}
         self._last_byte_s: dict[str, float] = {}
-        self._springs: dict[str, Springs] = {}
         self._participants = Leader(machine.host, len(machine.workers) + len(machine.other_senders))
-        self._origin = time.monotonic()
+        time.sleep(max(0, begin_at_s - time.time()))
+        self._began_at_s, self._origin = time.time(), time.monotonic()
         self._participants.announce("begin")
 
     def play(self) -> dict[str, Any]:
@@ -64,13 +59,13 @@ class DayLeader:
         self._participants.keep_only(self._machine.workers)
         for line in set(lines) - set(self._participants.lines()):
             line.dismiss()
-        return {"day": asdict(self._day), "jobs": jobs, "cluster": cluster, **self._have_checked(solved)}
+        return {"day": asdict(self._day), "began_at_s": self._began_at_s, "jobs": jobs, "cluster": cluster,
+                **self._have_checked(solved)}
 
     def _have_checked(self, solved: list[str]) -> dict[str, Any]:
         """Each machine checks a share of the rows. A lost machine's share goes to another."""
         lines = self._participants.lines()
-        unchecked = [{"jobs": solved, "share": f"{i}/{len(lines)}", "springs": self._springs}
-                     for i in range(len(lines))]
+        unchecked = [{"jobs": solved, "share": f"{i}/{len(lines)}"} for i in range(len(lines))]
         figures, residuals = {}, []
         with ThreadPoolExecutor(len(lines)) as threads:
             while given := dict(zip(lines, unchecked)):
@@ -89,66 +84,40 @@ class DayLeader:
     def _clock_s(self) -> float:
         return time.monotonic() - self._origin
 
-    def _sleep_until(self, clock_s: float) -> None:
-        time.sleep(max(0, clock_s - self._clock_s()))
-
     def _listen(self, host: str) -> None:
         due = list(self._birthplaces.values()).count(host) if host != self._machine.host else 0
         if not self._birthplaces and host in self._machine.workers:
             due = sum(not job.matrix_of for job in self._arrivals)
         for _ in range(due):
-            name, succeeded = self._participants.line_to(host).receive()
-            self._successes[name].put(succeeded)
-
-    def _await_senders(self, job: Arrival, count: int) -> None:
-        if not all(self._successes[job.id].get() for _ in range(count)):
-            raise SystemExit(f"a sender of {job.id} has failed")
-
-    def _solve_on_stored_matrix(self, job: Arrival) -> None:
-        """If the cache has lost it, its user sends it again."""
-        base = next(each for each in self._arrivals if each.id == job.matrix_of)
-        with tempfile.TemporaryDirectory(dir=self._machine.folder) as folder:
-            change = []
-            if job.changed_share:
-                self._sleep_until(job.at_s - PREPARATION_S)
-                self._springs[job.id] = write_change(self._machine, job, Path(folder))
-                change = ["--rows", f"{folder}/I.npy", f"{folder}/A.npy"]
-            self._submitted[base.id].wait()
-            self._sleep_until(job.at_s)
-            while True:
-                try:
-                    return solve(self._machine, job, "--matrix-of", base.id, *change)
-                except SystemExit as refusal:
-                    if refusal.code != NO_SUCH_MATRIX or self._resends[job.id] == MOST_RESENDS:
-                        raise
-                self._resends[job.id] += 1
-                base = replace(base, id=f"{job.id}-base{self._resends[job.id]}", keep_s=PREPARATION_S)
-                solve_whole(self._machine, base)
+            name, outcome = self._participants.line_to(host).receive()
+            self._outcomes[name].put(outcome)
 
     def _commit(self, job: Arrival) -> None:
         machine = self._machine
         load = write_loads(machine.folder / f"{job.id}.b.npy", job.id, job.n, job.loads)
-        self._await_senders(job, len(machine.workers.keys() & self._participants.hosts()))
+        senders = machine.workers.keys() & self._participants.hosts()
+        if any(self._outcomes[job.id].get()["lost"] for _ in senders):
+            raise SystemExit(f"a sender of {job.id} has failed")
         self._last_byte_s[job.id] = self._clock_s()
         try:
-            machine.ask("commit", job.id, load, "--user", job.user, *keep_option(job))
+            machine.ask("commit", job.id, load, "--user", job.user)
         except SystemExit as refusal:
             if refusal.code != COMMITTED_ALREADY:  # by a try whose reply was lost
                 raise
-        self._submitted[job.id].set()
+        self._sender.submitted[job.id].set()
         machine.ask("wait", job.id)
         machine.ask("result", job.id, "-o", machine.folder / f"{job.id}.x.npy")
 
-    def _solve(self, job: Arrival) -> None:
-        if job.matrix_of:
-            self._solve_on_stored_matrix(job)
-        elif job not in self._birthplaces:
+    def _solve(self, job: Arrival) -> Outcome:
+        if self._birthplaces.get(job, self._machine.host) != self._machine.host:
+            return self._outcomes[job.id].get()
+        if job.matrix_of or job in self._birthplaces:
+            return self._sender.play(job)
+        is_lost = True
+        with suppress(SystemExit):
             self._commit(job)
-        elif self._birthplaces[job] != self._machine.host:
-            self._await_senders(job, 1)
-        else:
-            self._sleep_until(job.at_s)
-            solve_whole(self._machine, job)
+            is_lost = False
+        return {"lost": is_lost, "resends": 0, "ended_s": self._clock_s()}
 
     def _watch(self, job: Arrival) -> dict[str, float]:
         """The service's first promise of the time left, and when it had the answer, acknowledged or not."""
@@ -167,28 +136,24 @@ class DayLeader:
                     seen = {"promised_at_s": self._clock_s(), "promised_s": status["estimated_finish_s"]}
         return seen | {"answered_s": self._clock_s()}
 
-    def _see_through(self, job: Arrival) -> dict[str, Any]:
-        is_lost = True
+    def _see_through(self, job: Arrival) -> Outcome:
         try:
-            with suppress(SystemExit):
-                self._solve(job)
-                is_lost = False
+            outcome = self._solve(job)
         finally:
-            ended_s = self._clock_s()
-            self._submitted[job.id].set()
+            self._sender.submitted[job.id].set()
             self._ended[job.id].set()
-        print(f"{ended_s:.0f} s: {job.id}, n = {job.n}, {'LOST' if is_lost else 'solved'} after "
-              f"{ended_s - job.at_s:.0f} s\n", end="", file=sys.stderr, flush=True)
-        return {"ended_s": ended_s, "lost": is_lost}
+        print(f"{outcome['ended_s']:.0f} s: {job.id}, n = {job.n}, {'LOST' if outcome['lost'] else 'solved'} "
+              f"after {outcome['ended_s'] - job.at_s:.0f} s\n", end="", file=sys.stderr, flush=True)
+        return outcome
 
-    def _await_acknowledgement(self, job: Arrival, deadline_s: float) -> Any:
+    def _await_acknowledgement(self, job: Arrival, outcome: Outcome, deadline_s: float) -> Any:
         """An only copy can be lost after `solve` has returned. Its user is then asked to send it again."""
         while not (status := self._machine.ask("status", job.id))["acknowledged"]:
             if self._clock_s() > deadline_s:
                 break
-            if status["takes_parts"] and not job.matrix_of and self._resends[job.id] < MOST_RESENDS:
-                self._resends[job.id] += 1
-                solve_whole(self._machine, job, only_submit=True)
+            if status["takes_parts"] and not job.matrix_of and outcome["resends"] < MOST_RESENDS:
+                outcome["resends"] += 1
+                self._sender.send_whole(replace(job, restart_after_s=None), "submit")
             time.sleep(1)
         return status
 
@@ -197,7 +162,7 @@ class DayLeader:
         outcome = asdict(job) | seen | {"status": {}, "answered_s": min(seen["answered_s"], seen["ended_s"])}
         with suppress(SystemExit):
             if not seen["lost"]:
-                outcome["status"] = self._await_acknowledgement(job, deadline_s)
+                outcome["status"] = self._await_acknowledgement(job, outcome, deadline_s)
                 started_s = job.at_s + outcome["status"]["seconds"]["upload"]
                 outcome["last_byte_s"] = self._last_byte_s.get(job.id, started_s)
-        return outcome | {"resends": self._resends[job.id]}
+        return outcome

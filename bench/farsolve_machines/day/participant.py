@@ -17,7 +17,6 @@ from ..pauses import PAUSE_PERIOD_S, pausing
 from ..usage import gigabytes
 from ..watch import ENDINGS
 from .arrival import Arrival
-from .changes import Springs, subtract_springs
 from .schedule import Day
 from .sender import send_rows
 
@@ -60,7 +59,7 @@ class Participant:
                 self._over.set()
         while wanted:
             with ThreadPoolExecutor(CHECKS_AT_ONCE) as checkers:
-                checks = {job.id: checkers.submit(self._check, job, wanted["share"], wanted["springs"])
+                checks = {job.id: checkers.submit(self._check, job, wanted["share"])
                           for job in self._arrivals if job.id in wanted["jobs"]}
             residuals = {name: check.result() for name, check in checks.items()}
             upsets = {name: count - before[name] for name, count in self._upsets().items()}
@@ -94,7 +93,7 @@ class Participant:
                 send_rows(self._machine, job, share)
             succeeded = True
         with self._sending:
-            self._leader.send([job.id, succeeded])
+            self._leader.send([job.id, {"lost": not succeeded}])
 
     def _sample(self) -> list[tuple[float, float, float]]:
         """Seconds into the day, and the worker's GB of memory and of disk."""
@@ -141,19 +140,17 @@ class Participant:
                 if status["state"] in ENDINGS:
                     break
                 steps_done = status["step"] / max(1, status["steps"])
-                by_time = self._day.burst or self._day.sweep
+                by_time = self._day.burst or self._day.office
                 if (status["time_fraction"] if by_time else steps_done) > fraction:
                     return True
         return False
 
-    def _check(self, job: Arrival, share: str, springs: dict[str, Springs]) -> Any:
+    def _check(self, job: Arrival, share: str) -> Any:
         """None if the answer cannot be had, or is wrong in this share."""
         machine = self._machine
         with suppress(SystemExit), tempfile.TemporaryDirectory(dir=machine.folder) as folder:
             x_file = Path(folder, "x.npy")
             machine.ask("--via", machine.worker, "result", job.id, "-o", x_file)
             b_file = write_loads(Path(folder, "b.npy"), job.id, job.n, job.loads)
-            if job.id in springs:
-                subtract_springs(b_file, x_file, job.loads, springs[job.id])
             return machine.ask("example", job.example, job.n, "--seed", job.seed, "--check", x_file,
                                "--rhs", b_file, "--share", share)

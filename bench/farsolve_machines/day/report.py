@@ -4,7 +4,10 @@ import statistics
 from collections import Counter
 from typing import Any
 
+from farsolve_bench.table import Table
+
 from ..report import combined_verdict
+from . import office_report
 from .arrival import BUSY_USERS
 
 MOST_JOBS_AHEAD = 2
@@ -53,7 +56,7 @@ def _kind(attempt: dict[str, Any]) -> str:
     return "low-rank" if attempt.get("method") == "low-rank" else str(attempt["precision"])
 
 
-def job_rows(record: Record) -> list[dict[str, str]]:
+def _job_rows(record: Record) -> list[dict[str, str]]:
     rows = []
     for job in record["jobs"]:
         row = {"job": job["id"], "user": job["user"], "matrix": job["matrix_of"] or job["example"],
@@ -73,6 +76,13 @@ def job_rows(record: Record) -> list[dict[str, str]]:
                     "error": f"{verdict['componentwise_error']:.0e}" if verdict["verified"] else "WRONG"}
         rows.append(row)
     return rows
+
+
+def job_tables(record: Record) -> list[Table]:
+    tables = [Table("Each job, in seconds.", _job_rows(record))]
+    if record["day"]["office"]:
+        tables.append(Table("Each wait, beside its line's best schedule.", office_report.job_rows(record)))
+    return tables
 
 
 def _busy_s(jobs: list[Record]) -> float:
@@ -114,6 +124,7 @@ def summary(record: Record) -> dict[str, str]:
         "verified": f"{len(verified)} of {len(jobs)}",
         "slowest job, s": f"{_took_s(slowest):.0f} ({slowest['id']})",
         "median job, s": f"{statistics.median(map(_took_s, jobs)):.0f}",
+        **(office_report.summary(record) if record["day"]["office"] else {}),
         "factorisations an hour": f"{3600 * factored / max(job['ended_s'] for job in jobs):.0f}",
         "the same, while there was work": f"{3600 * factored / _busy_s(jobs):.0f}",
         "not acknowledged": str(sum(not job["status"]["acknowledged"] for job in verified)),

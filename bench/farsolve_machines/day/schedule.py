@@ -3,9 +3,9 @@
 import argparse
 import random
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from . import sweep_day
+from . import office_day
 from .arrival import BUSY_USERS, USERS, Arrival, Crash
 
 OPENING_SWEEP, OPENING_BURST = 4, 6
@@ -24,7 +24,9 @@ class Day:
     burst: Sequence[int] = ()
     sent_from: str = "one-host"
     example: str = "dam"
-    sweep: str | None = None
+    office: str | None = None
+    office_mbit: float = office_day.USUAL_MBIT
+    coding: str = "auto"
 
     @staticmethod
     def add_options(parser: argparse.ArgumentParser) -> None:
@@ -35,8 +37,12 @@ class Day:
         parser.add_argument("--burst", type=int, nargs="+", default=[], metavar="N",
                             help="only a matrix of each order, all at once, each with a user and a crash")
         parser.add_argument("--burst-of", default=Day.example, help="its example; seeds follow the day's")
-        parser.add_argument("--sweep", choices=["day", "quarter"],
-                            help="the sweep day, or its busiest quarter of an hour, within --length-s")
+        parser.add_argument("--office", choices=["day", "peak"],
+                            help="the office day, or its twelve busiest minutes, within --length-s")
+        parser.add_argument("--office-mbit", type=float, default=Day.office_mbit,
+                            help="an office's line; the branch's and the university's are in proportion")
+        parser.add_argument("--coding", default=Day.coding, choices=["auto", "raw", "coded"],
+                            help="of what one host sends; auto leaves a matrix of under 1 GiB raw")
         parser.add_argument("--sent-from", default=Day.sent_from,
                             choices=["one-host", "everywhere", "users-sites", "one-site"],
                             help="which machines upload a job: a sender, all, those of its user's site, or "
@@ -45,7 +51,19 @@ class Day:
     @staticmethod
     def of(options: argparse.Namespace) -> "Day":
         return Day(options.n, options.jobs, options.length_s, options.seed, options.calm, options.burst,
-                   options.sent_from, options.burst_of, options.sweep)
+                   options.sent_from, options.burst_of, options.office, options.office_mbit, options.coding)
+
+    def offices(self) -> list[office_day.Office]:
+        share = self.office_mbit / office_day.USUAL_MBIT
+        return [replace(office, mbit=share * office.mbit) for office in office_day.OFFICES]
+
+    def _pace(self) -> float:
+        return self.length_s / (office_day.DAY_S if self.office == "day" else office_day.PEAK_S)
+
+    def during_peak(self, span_s: tuple[float, float]) -> tuple[float, float]:
+        """From seconds of the real peak to those of this day."""
+        before_s = office_day.PEAK_AT_S if self.office == "day" else 0
+        return self._pace() * (before_s + span_s[0]), self._pace() * (before_s + span_s[1])
 
     def sending_site(self, user: str, sites: list[str]) -> str | None:
         """None if every machine sends its own rows."""
@@ -55,11 +73,9 @@ class Day:
     def arrivals(self, workers: int) -> list[Arrival]:
         """Orders are uniform from n/4 to n. A load case uses one of the last three matrices."""
         chance = random.Random(self.seed)
-        if self.sweep:
-            jobs, length_s = sweep_day.whole_day(self.seed, workers), float(sweep_day.DAY_S)
-            if self.sweep == "quarter":
-                jobs, length_s = sweep_day.busiest_quarter(jobs), sweep_day.QUARTER_S
-            return sweep_day.scaled(jobs, self.n, self.length_s / length_s, self.calm)
+        if self.office:
+            jobs = (office_day.whole_day if self.office == "day" else office_day.peak)(self.seed, workers)
+            return office_day.scaled(jobs, self.n, self._pace(), self.calm)
         if self.burst:
             return [Arrival(f"day{self.seed}-{number}", f"user{len(BUSY_USERS) + number}", 0, self.example, n,
                             self.seed + number - 1, None,

@@ -1,4 +1,4 @@
-"""A client's host behind a line of its own, with ordinary packets. It needs a cluster that root started."""
+"""A client's host or office behind a line of its own. It needs a cluster that root started."""
 
 import fcntl
 import itertools
@@ -13,6 +13,7 @@ import time
 from collections import deque
 from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
+from pathlib import Path
 from typing import Any
 
 from .cluster import Cluster
@@ -38,26 +39,26 @@ def _run(prefix: list[str], *commands: str) -> None:
 
 
 class Line:
-    """It ends at site1, and reaches the other sites from there."""
+    """It ends at `site`, and reaches the others from there. A fast one needs larger packets than usual."""
 
-    def __init__(self, cluster: Cluster, shape: Shape) -> None:
+    def __init__(self, cluster: Cluster, shape: Shape, site: str = "site1", mtu: int = 1500) -> None:
         number, self._cluster, self._shape = next(_numbers) % 127, cluster, shape
-        far, gate, own = f"line{number}", f"198.19.1.{2 * number + 1}", f"198.19.1.{2 * number + 2}"
+        far, gate, own = f"line{number}", f"198.19.{number + 1}.1", f"198.19.{number + 1}.2"
         relay = ["unshare", "--net", sys.executable, "-c", f"import {__name__} as m; m._relay('{far}')"]
         self._relay = subprocess.Popen(relay, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
                                        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
         self.reshape()
         self.inside = ["nsenter", "--net", "--target", str(self._relay.pid)]
-        site1, hosts = cluster.inside("site1", []), cluster.info()["hosts"]
-        _run(site1, f"nsenter --net --target {self._relay.pid} ip link set {far} netns $$",
-             f"ip address add {gate} peer {own} dev {far}", f"ip link set {far} up",
+        end, hosts = cluster.inside(site, []), cluster.info()["hosts"]
+        _run(end, f"nsenter --net --target {self._relay.pid} ip link set {far} netns $$",
+             f"ip address add {gate} peer {own} dev {far}",
+             f"ip link set {far} mtu {mtu} txqueuelen 10000 up",
              "echo 1 > /proc/sys/net/ipv4/ip_forward")
-        _run(self.inside, f"ip address add {own} peer {gate} dev near", "ip link set near up",
-             "ip route add 198.18.0.0/15 dev near")
-        for site in set(hosts) - {"site1"}:
-            _run(site1, f"ip route replace {hosts[site]['for_clients']} via {hosts[site]['for_nodes']}")
-            _run(cluster.inside(site, []),
-                 f"ip route replace 198.19.1.0/24 via {hosts['site1']['for_nodes']}")
+        _run(self.inside, f"ip address add {own} peer {gate} dev near",
+             f"ip link set near mtu {mtu} txqueuelen 10000 up", "ip route add 198.18.0.0/15 dev near")
+        for other in set(hosts) - {site}:
+            _run(end, f"ip route replace {hosts[other]['for_clients']} via {hosts[other]['for_nodes']}")
+            _run(cluster.inside(other, []), f"ip route replace {own} via {hosts[site]['for_nodes']}")
 
     def __enter__(self) -> "Line":
         return self
@@ -73,6 +74,11 @@ class Line:
         sent, received = json.loads(self._relay.stdout.readline())
         return sent, received
 
+    def offered(self) -> int:
+        """The bytes that the client's host has put on it, those that were dropped among them."""
+        devices = Path(f"/proc/{self._relay.pid}/net/dev").read_text().partition("near:")[2]
+        return int(devices.split()[8])
+
     def start(self, *words: object) -> Running:
         """A farsolve command, on the client's host."""
         return Running(*self.inside, self._cluster.program, *words, config=self._cluster.config)
@@ -86,7 +92,7 @@ class _Direction:
 
     def move(self, shape: Shape, now: float) -> None:
         with suppress(OSError):
-            while packet := os.read(self.source, 2000):
+            while packet := os.read(self.source, 1 << 16):
                 is_full = self.free_at - now > shape.queue_ms / 1000
                 if not (shape.down or is_full or 100 * random.random() < shape.loss_percent):
                     self.free_at = max(self.free_at, now) + 8e-6 * len(packet) / shape.mbit
