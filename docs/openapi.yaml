@@ -140,6 +140,31 @@ paths:
           description: It is 0 for a name that is not known, and for a body that arrived whole.
           content: {application/json: {schema: {type: object, required: [arrived], properties: {arrived: {type: integer, minimum: 0}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/line:
+    post:
+      summary: Says how your upload stands, and returns how the others from your network do, so that you can take turns on a line.
+      description: |
+        A network is an IPv4 /24 or an IPv6 /64. Post it twice a second while you send. A report is kept for 6 s, and names no user and no job.
+        The service limits nobody by it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sender, age_s, busy_s, carried_bytes, left_bytes, line_bytes_per_s]
+              properties:
+                sender: {type: string, description: A random name for this upload. Others see a digest of it.}
+                age_s: {type: number, minimum: 0, description: Since the upload began.}
+                busy_s: {type: number, minimum: 0, description: 'A count of the seconds in which it had a body on the line, or ready for it.'}
+                carried_bytes: {type: integer, minimum: 0, description: A count of the bytes that it has sent.}
+                left_bytes: {type: integer, minimum: 0, description: About how many it has yet to send.}
+                line_bytes_per_s: {type: number, minimum: 0, description: The most that its line has been seen to carry.}
+      responses:
+        "200":
+          description: Each has the fields of a report, and `silent_s`, the time since that came.
+          content: {application/json: {schema: {type: object, required: [others], properties: {others: {type: array, items: {type: object}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/workers/{name}/drain:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:

@@ -217,3 +217,18 @@ def test_a_malformed_request_is_refused(api: Api, message: bytes) -> None:
         connection.sendall(message.replace(b"\r\n", authorization, 1))
         assert connection.recv(1000).startswith(b"HTTP/1.1 400")
     api.ok("GET", "/v1/health")
+
+
+def test_senders_of_one_network_hear_of_each_other_without_their_names(api: Api) -> None:
+    report = {"sender": api.id, "age_s": 2.5, "busy_s": 2, "carried_bytes": 7, "line_bytes_per_s": 4,
+              "left_bytes": int(api.id[:12], 16)}
+
+    def seen_by(sender: str) -> list[Json]:
+        api.ok("POST", "/v1/line", report)
+        others = api.ok("POST", "/v1/line", report | {"sender": sender, "left_bytes": 0})["others"]
+        return [other for other in others if other["left_bytes"] == report["left_bytes"]]
+
+    seen, = wait_until(lambda: seen_by("another"), "the report to be shown")
+    assert api.id not in str(seen) and (seen["age_s"], seen["carried_bytes"]) == (2.5, 7)
+    assert api.call("POST", "/v1/line", report | {"left_bytes": -1})[0] == 400
+    assert api.call("POST", "/v1/line", {"sender": "alone"})[0] == 400

@@ -230,6 +230,8 @@ class Connection::State {
   // Returns whether bytes have moved since the last look. On a slow line they do long before a call ends.
   bool look() {
     const net::pacing::Traffic before = std::exchange(traffic_, net::pacing::traffic_of(handle()));
+    if (pacer_ && traffic_.sent > before.sent)
+      pacer_->note_sent(traffic_.sent - before.sent, traffic_.sent_again - before.sent_again);
     if (traffic_.acknowledged + traffic_.received <= before.acknowledged + before.received) return false;
     moved_at_ = std::max(moved_at_, now() - traffic_.quiet);
     line_.note_heard(now() - traffic_.quiet, traffic_.round_trip);

@@ -52,12 +52,12 @@ constexpr std::size_t kDiscoverySize = 32;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
-std::string name_for_body() {
+}  // namespace
+
+std::string random_name() {
   std::random_device random;
   return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
 }
-
-}  // namespace
 
 void Failover::Headway::note_position() {
   const Bytes position = passage.body_from + passage.reply_from;
@@ -77,7 +77,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
   Instant dead_since = Instant::max();
   std::shared_ptr<void> patience;
   Headway headway;
-  if (request.is_worth_resuming()) headway.passage.name = name_for_body();
+  if (request.is_worth_resuming()) headway.passage.name = random_name();
   for (Index failures = 0;; ++failures) {
     if (stop_.stop_requested()) throw Stopped();
     check_headroom(0);
@@ -131,6 +131,22 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     if (failures > 0 || now() - started > kSilenceBeforeHealthCheck) look_again();
     std::this_thread::sleep_for(Seconds(0.05) * std::min<Index>(failures, 10));
   }
+}
+
+// It stays with a worker for as long as that answers, and so needs one connection.
+Result<Json> Failover::try_once(const Request& request, Seconds timeout, std::stop_token stop) {
+  Worker* worker = last_tried_.exchange(nullptr);
+  if (!worker && !(worker = choose_known({})))
+    return error(Code::unavailable, "no worker has answered of late");
+  const Address& address = worker->endpoint.address;
+  std::unique_ptr<Connection> connection = idle_.take(address);
+  if (!connection) connection = std::make_unique<Connection>(address, login_, line_);
+  const auto reply = connection->exchange(request, {.silence = timeout, .stop = stop});
+  if (!reply) return reply.error();
+  idle_.keep(address, std::move(connection));
+  Result<Json> answer = decode(reply.value());
+  if (answer) last_tried_ = worker;
+  return answer;
 }
 
 std::shared_ptr<void> Failover::ride_out_outages() {
@@ -311,12 +327,14 @@ Result<Reply> Failover::exchange(Worker& worker, const Request& request, Headway
 
   std::unique_ptr<Connection> connection;
   // The line is most likely fast, and then has room for all bodies by the time that they are connected.
-  if (request.is_paced() && !line_->is_measured() && !(passage.turn = line_->try_turn(headway.began))) {
+  if (request.is_paced() && !line_->is_measured() &&
+      !(passage.turn = line_->try_turn(headway.began, request.size()))) {
     if (!(connection = idle_.take(address))) connection = fresh();
     if (const Status opened = connection->open(policy); !opened) return fail(opened.error());
   }
   for (bool is_first = true;; is_first = false, connection = nullptr) {
-    if (request.is_paced() && !passage.turn) passage.turn = line_->await_turn(headway.began, policy.stop);
+    if (request.is_paced() && !passage.turn)
+      passage.turn = line_->await_turn(headway.began, policy.stop, request.size());
     if (is_first && !connection) connection = idle_.take(address);
     const bool reused = connection != nullptr;
     if (!reused) connection = fresh();

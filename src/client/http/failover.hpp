@@ -24,6 +24,9 @@ namespace farsolve::client {
 // It is no Failure, so nothing takes it for a reason to try again.
 struct Stopped : std::exception {};
 
+// 32 hexadecimal digits.
+std::string random_name();
+
 // Gets each request answered by some worker. A slow worker is told from a silent one by asking for its
 // health on the side, so no request needs a long timeout. A body or a result that is cut goes on from where
 // it was. Any number of threads may use it.
@@ -40,6 +43,9 @@ class Failover {
   // Fails with unavailable once the cluster has been out of reach or without a quorum for some seconds.
   // If a line that has worked goes dead, it waits for minutes.
   Result<Json> call(const Request& request, const Endpoint& preferred = {});
+  // For a small request that is soon out of date: one try, at a worker that has answered.
+  Result<Json> try_once(const Request& request, Seconds timeout, std::stop_token stop);
+  Line& line() { return *line_; }
   // For an upload, and for whatever adds to one: while the result lives, calls wait for a minute of an
   // outage.
   [[nodiscard]] std::shared_ptr<void> ride_out_outages();
@@ -101,6 +107,7 @@ class Failover {
   std::atomic<bool> under_way_ = false;  // some call has succeeded
   std::atomic<Index> uploads_ = 0;
   std::atomic<Index> outages_seen_ = 0;
+  std::atomic<Worker*> last_tried_ = nullptr;  // by try_once(), with success
   std::function<void(const std::string&)> on_outage_;
   std::stop_source stop_;
   std::mutex mutex_;

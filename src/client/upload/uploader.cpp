@@ -226,6 +226,12 @@ void Uploader::send(std::span<Part> parts, Bytes memory, const Fingerprint* fing
 void Uploader::note_progress(Bytes done, Bytes total, Index left) {
   const std::lock_guard lock(observer_mutex_);
   is_ending_ = left < kLastFewParts && is_private_run(run_);
+  // The senders of a shared run would have to give way together.
+  if (!sharer_ && left > 0 && is_private_run(run_)) sharer_.emplace(cluster_, left);
+  left > 0 && sharer_ ? sharer_->note_left(left) : sharer_.reset();
+  if (const bool gives_way = sharer_ && sharer_->gives_way();
+      gives_way && !std::exchange(has_given_way_, true))
+    observer_.on_waiting("another upload on your line goes first");
   observer_.on_progress(done, total);
 }
 

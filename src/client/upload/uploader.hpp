@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "client/http/line_sharer.hpp"
 #include "client/upload/home_chooser.hpp"
 #include "client/upload/part_reader.hpp"
 #include "client/upload/silent_homes.hpp"
@@ -151,6 +152,8 @@ class Uploader {
   std::string found_in_;     // the input that it was compared with
   std::atomic<bool> resumed_ = false, closed_ = false;
   SilentHomes silent_homes_;
+  std::optional<LineSharer> sharer_;  // while parts are left
+  bool has_given_way_ = false;
   std::atomic<bool> is_ending_ = false;  // the only sender waits for its last few parts
   std::atomic<Index> sent_ = 0;          // parts and pieces
 };

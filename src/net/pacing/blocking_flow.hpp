@@ -16,6 +16,7 @@ class BlockingFlow {
   // `patience`.
   Bytes await_turn(Bytes wanted, Seconds patience, std::stop_token stop);
   void wrote() { flow_.wrote(); }
+  void note_sent(Bytes sent, Bytes again) { flow_.note_sent(sent, again); }
 
  private:
   void wake();

@@ -82,6 +82,11 @@ void Flow::wrote() {
   written_ = granted_;
 }
 
+void Flow::note_sent(Bytes sent, Bytes again) {
+  const std::lock_guard lock(link_->mutex_);
+  link_->window_.note_sent(sent, again);
+}
+
 bool Flow::follow_up(Instant now) {
   const std::lock_guard lock(link_->mutex_);
   link_->poll(now);

@@ -75,6 +75,8 @@ class Flow {
   // Write all that is granted, and then call wrote().
   Turn ask(Bytes wanted, Instant now);
   void wrote();
+  // See Window::note_sent().
+  void note_sent(Bytes sent, Bytes again);
   // For one that has nothing more to send. Returns whether some of its bytes are still in flight.
   bool follow_up(Instant now);
   // For one that has asked in vain, and will not ask again soon.

@@ -29,6 +29,8 @@ Traffic traffic_of(int socket) {
   if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
   return {.acknowledged = Bytes(info.tcpi_bytes_acked),
           .received = Bytes(info.tcpi_bytes_received),
+          .sent = Bytes(info.tcpi_bytes_sent),
+          .sent_again = Bytes(info.tcpi_bytes_retrans),
           .quiet = std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv)),
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),

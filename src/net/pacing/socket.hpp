@@ -10,7 +10,8 @@ inline constexpr int kBulkBuffer = 32 * kMiB;
 // What a TCP connection has done, as the kernel sees it. All zero for one that is not connected.
 struct Traffic {
   Bytes acknowledged = 0, received = 0;
-  Seconds quiet{};  // since its peer's latest packet
+  Bytes sent = 0, sent_again = 0;  // the first includes the second
+  Seconds quiet{};                 // since its peer's latest packet
   Seconds round_trip{}, least_round_trip{};
   Index timeouts = 0;  // in a row, of its oldest packet
 };

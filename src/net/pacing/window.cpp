@@ -104,7 +104,8 @@ void Window::note(const Sample& sample, Instant now) {
                     by_rule(taken, kMostStretch * shared_target(),
                             alpha_for(best_bytes_per_s_ * double(alpha()) / kLeast)));
   };
-  size_ = std::min(ceiling_, std::max(size_, fitting(sample.latest)));
+  loss_ceiling_.note_delivered(sample.in_flight, sample.latest);
+  size_ = std::min({ceiling_, loss_ceiling_.bytes(), std::max(size_, fitting(sample.latest))});
   allowed_ = std::max(allowed_.value_or(0), sample.earliest > target() ? fitting(sample.earliest) : size_);
 }
 
@@ -124,6 +125,7 @@ void Window::advance(Instant now) {
   if (now - round_began_ < target()) return;
   const Seconds round = now - std::exchange(round_began_, now);
   ceiling_ = ceiling_ > kLeast || best_bytes_per_s_ > kCrawl ? HUGE_VAL : ceiling_ * kRecovery;
+  loss_ceiling_.end_round(distance_.believed());
   if (size_ > kIdle) size_ = std::lerp(double(kIdle), size_, std::exp2(-round / kHalfLife));
   size_ = std::min(size_, std::exchange(allowed_, {}).value_or(size_));
   require(Bytes(size_) >= kLeastOnSlowLink, "a window never closes");

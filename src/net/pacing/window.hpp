@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "net/pacing/distance.hpp"
+#include "net/pacing/loss_ceiling.hpp"
 
 namespace farsolve::net::pacing {
 
@@ -23,6 +24,7 @@ namespace farsolve::net::pacing {
 // shrinks to α while others keep a queue. One that trails does the same with half the α.
 //
 // A client's window shares, and reaches any distance: with a T below the round trip it would shrink to α.
+// An office's router may hold far less than T, so it also has a LossCeiling.
 class Window {
  public:
   enum class Manner { shares, yields, trails, reaches };
@@ -51,6 +53,8 @@ class Window {
   void note(const Sample& sample, Instant now);
   // Bytes have arrived long after later ones, and so were probably sent again.
   void note_overtaken(Seconds packet_time, Instant now);
+  // TCP has sent so many more bytes, and some of them for a second time.
+  void note_sent(Bytes sent, Bytes again) { loss_ceiling_.note_sent(sent, again); }
   // Call it after each poll.
   void advance(Instant now);
 
@@ -69,6 +73,7 @@ class Window {
   double best_bytes_per_s_ = 0;
   double ceiling_ = HUGE_VAL;  // since the latest loss
   Instant lost_at_;
+  LossCeiling loss_ceiling_;
   Distance distance_;
   Instant emptying_until_;
   // The most that any sample of this round allows. A queue delays all connections, and a slow peer only one.

@@ -34,7 +34,8 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
   if (!reply && is_refusal(reply.error().code)) return true;
   if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
       pattern.starts_with("/v1/jobs/{id}/pieces") || pattern.ends_with("/assemble") ||
-      pattern.ends_with("/compare") || pattern.ends_with("/senders") || pattern == "/v1/discard")
+      pattern.ends_with("/compare") || pattern.ends_with("/senders") || pattern == "/v1/discard" ||
+      pattern == "/v1/line")
     return false;
   if (request.method != "GET") return true;
   return reply && (pattern.ends_with("/result") || pattern.ends_with("/scales") ||
@@ -103,6 +104,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"GET", "/v1/estimate", &Api::estimate},
     {"PUT", "/v1/discard", &Api::discard},
     {"GET", "/v1/transfers/{name}", &Api::transfer},
+    {"POST", "/v1/line", &Api::line},
     {"POST", "/v1/workers/{name}/drain", &Api::drain, Access::admin},
     {"DELETE", "/v1/workers/{name}/drain", &Api::drain, Access::admin},
     {"DELETE", "/v1/workers/{name}", &Api::remove_worker, Access::admin},
@@ -165,6 +167,7 @@ Api::Api(Runtime& runtime, Worker& worker)
       log_(runtime, worker.services().rpc, worker.services().disk, worker.members()),
       job_logs_(runtime, log_),
       resources_(runtime, worker.services().rpc, worker.members()),
+      line_board_(runtime, worker.services().rpc, worker.members()),
       quorum_seen_(runtime.now()),
       scope_(runtime) {
   scope_.spawn([this] {

@@ -8,6 +8,7 @@
 #include "node/api/documents/resource_meter.hpp"
 #include "node/api/fair_pool.hpp"
 #include "node/api/intake.hpp"
+#include "node/api/line_board.hpp"
 #include "node/api/logs/audit_log.hpp"
 #include "node/api/logs/job_logs.hpp"
 #include "node/api/upload_queue.hpp"
@@ -61,6 +62,7 @@ class Api {
   HttpReply discard(const HttpRequest&);
   HttpReply upgrade(const HttpRequest&);
   HttpReply transfer(const HttpRequest&);
+  HttpReply line(const HttpRequest&);
   HttpReply drain(const HttpRequest&);
   HttpReply remove_worker(const HttpRequest&);
   HttpReply recover(const HttpRequest&);
@@ -132,6 +134,7 @@ class Api {
   CurrentShares current_shares_{worker_};
   JobLogs job_logs_;
   ResourceMeter resources_;
+  LineBoard line_board_;
   FairPool requests_{128, 64};
   FairPool long_polls_{32, 64};
   const std::shared_ptr<void> waiting_senders_ = std::make_shared<char>();  // each has a copy

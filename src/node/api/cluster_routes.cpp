@@ -4,6 +4,7 @@
 
 #include "core/api/keep.hpp"
 #include "core/site_sizes.hpp"
+#include "core/validation.hpp"
 #include "net/tls/key_proof.hpp"
 #include "node/api/api.hpp"
 #include "node/api/documents/doctor.hpp"
@@ -228,6 +229,34 @@ HttpReply Api::upgrade(const HttpRequest& request) {
 
 HttpReply Api::transfer(const HttpRequest& request) {
   return reply_with({{"arrived", request.arrived_of(request.path[2])}});
+}
+
+HttpReply Api::line(const HttpRequest& request) {
+  limit_body(request, kKiB);
+  const Json document = read_document(request).json;
+  const auto amount = [&](const char* key) {
+    const double number = document.at(key);
+    if (number >= 0 && number < double(kLargestNumber)) return number;
+    throw Failure(error(Code::invalid, "{} must be from 0 to {}", key, kLargestNumber));
+  };
+  pb::LineReport report;
+  report.set_sender(document.at("sender").get<std::string>());
+  report.set_age_s(amount("age_s")), report.set_busy_s(amount("busy_s"));
+  report.set_carried_bytes(Bytes(amount("carried_bytes"))),
+      report.set_left_bytes(Bytes(amount("left_bytes")));
+  report.set_line_bytes_per_s(amount("line_bytes_per_s"));
+  const pb::OtherLineReports heard = line_board_.post(request.peer, request.caller.name, report).value();
+  Json others = Json::array();
+  for (const pb::LineReport& other : heard.reports()) {
+    others.push_back({{"sender", other.sender()},
+                      {"age_s", other.age_s()},
+                      {"busy_s", other.busy_s()},
+                      {"carried_bytes", other.carried_bytes()},
+                      {"left_bytes", other.left_bytes()},
+                      {"line_bytes_per_s", other.line_bytes_per_s()},
+                      {"silent_s", other.silent_s()}});
+  }
+  return reply_with({{"others", others}});
 }
 
 HttpReply Api::drain(const HttpRequest& request) {

@@ -47,5 +47,21 @@ TEST(Line, GivesATurnThatEndsToAWaiterAndLetsOneBeStopped) {
   turns.pop_back();
 }
 
+TEST(Line, TakesNoMoreLargeBodiesThanItCarriesInTwoSeconds) {
+  Line line;
+  EXPECT_TRUE(line.try_turn(at(0), 5'000'000));
+  carry(line, 1000, 0, 30);
+  EXPECT_NEAR(line.most_bodies(), 50, 3);
+}
+
+TEST(Line, HoldsBackTurnsBeyondItsLimitUntilThatIsLifted) {
+  Line line;
+  line.limit_to(1);
+  EXPECT_TRUE(line.try_turn(at(0), kMiB));
+  EXPECT_FALSE(line.try_turn(at(0), kMiB));
+  const std::jthread waiter([&] { EXPECT_TRUE(line.await_turn(at(0), {}, kMiB)); });
+  line.limit_to(HUGE_VAL);
+}
+
 }  // namespace
 }  // namespace farsolve::client
