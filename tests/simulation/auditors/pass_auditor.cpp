@@ -142,7 +142,7 @@ std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const
         product.is_doubled ? numeric::Summation::doubled : numeric::Summation::working);
     const numeric::RowBlock<E> rows{system.part(part).as<const E>().data(), parts.rows(part), system.n};
     const numeric::PlacedRows<E> placed{parts.first_row(part), rows};
-    if (product.has_company) {
+    if (product.has_company && !product.is_doubled) {
       numeric::multiply_together<E>(scaling, std::array{placed}, std::array{numeric::View<const E>(x)},
                                     std::array{numeric::ProductViews<E>{own.signed_sum, own.absolute_sum}});
     } else {
