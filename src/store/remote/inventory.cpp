@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
 
 #include "core/probe.hpp"
 #include "core/validation.hpp"
@@ -73,15 +74,24 @@ class Tally {
   // Counts the reports whose fingerprints bear out the likely digests, and leaves the others.
   void count_confirmed(Reports& reports, const ClusterMap& cluster_map) {
     guesses_.clear();
-    for (const auto& [index, digest] : likely_) guesses_.push_back({index, fingerprint(index, digest)});
+    sums_before_ = {0};
+    for (const auto& [index, digest] : likely_) {
+      guesses_.push_back({index, &digest});
+      sums_before_.push_back(sums_before_.back() + fingerprint(index, digest));
+    }
+    std::vector<Cover> covers;
     std::erase_if(reports, [&](const auto& entry) {
-      const auto& [worker, report] = entry;
-      if (!std::ranges::all_of(report.series(), [&](const Series& series) { return confirms(series); })) {
-        return false;
+      const auto& [name, report] = entry;
+      const Member& worker = *cluster_map.find(name);
+      std::vector<Cover> own;
+      for (const Series& series : report.series()) {
+        if (series.digests().empty() && !confirms(series, own.emplace_back(cover_of(worker, series))))
+          return false;
       }
-      count(*cluster_map.find(worker), report);
-      return true;
+      std::ranges::move(own, std::back_inserter(covers));
+      return count_named(worker, report), true;
     });
+    count_guessed(covers);
   }
 
   std::map<BlockId, BlockHealth> take_block_health() { return std::move(block_health_); }
@@ -89,42 +99,62 @@ class Tally {
  private:
   struct Guess {
     Index index = 0;
-    std::uint64_t fingerprint = 0;
+    const Digest* digest = nullptr;
     BlockHealth* health = nullptr;
   };
+  // The guesses of which a worker has one fragment.
+  struct Cover {
+    const Member* worker;
+    Shape shape;
+    std::deque<std::pair<Index, Index>> runs = {};  // the first and the end of each
+  };
 
-  std::span<Guess> guesses(Index first, Index end) {
-    return {std::ranges::lower_bound(guesses_, first, {}, &Guess::index),
-            std::ranges::lower_bound(guesses_, end, {}, &Guess::index)};
+  // Of the first guess with that index or a higher one. As a rule, they are 0, 1, 2, ...
+  Index place_of(Index index) const {
+    if (is_below(index, std::ssize(guesses_)) && guesses_[index].index == index) return index;
+    return std::ranges::lower_bound(guesses_, index, {}, &Guess::index) - guesses_.begin();
   }
 
-  bool confirms(const Series& series) {
-    if (!series.digests().empty()) return true;
+  Cover cover_of(const Member& worker, const Series& series) const {
+    Cover cover{&worker, {series.needed(), series.number()}};
+    for_each_run(series,
+                 [&](Index first, Index end) { cover.runs.emplace_back(place_of(first), place_of(end)); });
+    return cover;
+  }
+
+  bool confirms(const Series& series, const Cover& cover) const {
     std::uint64_t sum = 0;
-    for_each_run(series, [&](Index first, Index end) {
-      for (const Guess& guess : guesses(first, end)) sum += guess.fingerprint;
-    });
+    for (const auto& [first, end] : cover.runs) sum += sums_before_[end] - sums_before_[first];
     return sum == series.fingerprint();
   }
 
-  void count(const Member& worker, const pb::StoreReport& report) {
+  // A few blocks at a time, which stay in the processor's cache while every worker adds to them.
+  void count_guessed(std::span<Cover> covers) {
+    constexpr Index kBlocksAtOnce = 64;
+    for (Index limit = kBlocksAtOnce; limit < std::ssize(guesses_) + kBlocksAtOnce; limit += kBlocksAtOnce) {
+      for (auto& [worker, shape, runs] : covers) {
+        for (; !runs.empty(); runs.pop_front()) {
+          auto& [next, end] = runs.front();
+          for (; next < std::min(end, limit); ++next) {
+            Guess& guess = guesses_[next];
+            if (!guess.health) guess.health = &block_health_[{bucket_, guess.index, *guess.digest}];
+            guess.health->add_fragment(*worker, shape);
+          }
+          if (next < end) break;
+        }
+      }
+    }
+  }
+
+  void count_named(const Member& worker, const pb::StoreReport& report) {
     for (const auto& copy : report.copies()) {
       block_health_[{bucket_, copy.index(), copy.digest()}].add_copy(
           worker, {copy.home(), copy.wan_bytes(), copy.size()});
     }
     for (const Series& series : report.series()) {
       const Shape shape{series.needed(), series.number()};
-      if (!series.digests().empty()) {
-        for_each_digest(series, [&](Index index, const Digest& digest) {
-          block_health_[{bucket_, index, digest}].add_fragment(worker, shape);
-        });
-        continue;
-      }
-      for_each_run(series, [&](Index first, Index end) {
-        for (Guess& guess : guesses(first, end)) {
-          if (!guess.health) guess.health = &block_health_[{bucket_, guess.index, likely_.at(guess.index)}];
-          guess.health->add_fragment(worker, shape);
-        }
+      for_each_digest(series, [&](Index index, const Digest& digest) {
+        block_health_[{bucket_, index, digest}].add_fragment(worker, shape);
       });
     }
   }
@@ -132,6 +162,7 @@ class Tally {
   std::string bucket_;
   std::map<Index, Digest> likely_;
   std::vector<Guess> guesses_;
+  std::vector<std::uint64_t> sums_before_;  // each guess, of their fingerprints
   std::map<BlockId, BlockHealth> block_health_;
 };
 
