@@ -1,6 +1,7 @@
 #include "job/coordinator/epoch/epoch_run.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/probe.hpp"
 #include "job/protocol/endings.hpp"
@@ -117,7 +118,10 @@ void EpochRun::update_record() {
   pb::Job& job = job_journal_.job();
   const Seconds gap = now() - std::exchange(clock_, now()), outage = outage_in(gap, services_.settings);
   carried_.reply_cache.overlook(outage);
-  if (carried_.rhs) carried_.rhs->overlook(outage);
+  if (carried_.rhs) carried_.rhs->clock().overlook(outage);
+  const Index lost = std::ranges::count_if(std::views::iota(WorkerId(0), WorkerId(worker_group_.size())),
+                                           [this](WorkerId worker) { return worker_group_.is_lost(worker); });
+  if (std::exchange(lost_workers_, lost) != lost && carried_.rhs) carried_.rhs->clock().note_trouble();
   carried_.reply_cache.add_to(*job.mutable_progress(), !is_held_);
   if (!carried_.fault) add_lost_work(job, carried_.reply_cache.take_lost_work());
   update_progress();

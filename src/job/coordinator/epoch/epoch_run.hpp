@@ -136,7 +136,8 @@ class EpochRun {
   std::optional<numeric::Certificate> certificate_;
   Semaphore::Permit room_for_correction_;
   std::optional<Passengers> passengers_;
-  Instant clock_;  // up to when the phases' times are counted
+  Instant clock_;           // up to when the phases' times are counted
+  Index lost_workers_ = 0;  // at that time
   bool keep_tiles_ = true;
   bool solved_ = false;
   bool is_held_ = false;

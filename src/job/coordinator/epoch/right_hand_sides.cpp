@@ -74,7 +74,7 @@ template <numeric::Entry E>
 Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
                                Helpers* helpers) {
   stored_.reset();
-  saved_.resume();
+  saved_.clock().resume();
   side_by_side([&] { load(); }, [&] { refine_all(system, job, reply_cache, helpers); });
   if (findings_.verdict != Verdict::solved) {
     check_each_block([](Index, const Buffer&) { return true; });  // or damage could fail the job
@@ -125,7 +125,7 @@ void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job&
   const auto grant = services_.refinement_memory.acquire(job, *job.attempts().rbegin(), rhs_range.count,
                                                          system.certificate.has_value());
   if (has_room) has_room();
-  saved_.resume(), saved_.set_own(rhs_range.first);
+  saved_.clock().resume(), saved_.set_own(rhs_range.first);
   reply_cache.begin_batch(rhs_range.first, [this] { return saved_.save_all(columns_); });
   // A later epoch has the same width and start, so that it asks the same questions.
   const Index fitting = std::min(most, grant.rhs_count);

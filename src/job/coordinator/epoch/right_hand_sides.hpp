@@ -22,7 +22,7 @@ class RightHandSides {
   Seconds lost_work() const { return saved_.lost_work(); }
   // Says how many are solved, and adds the time of the others to a fresh estimate for the factorisation.
   void add_to(pb::Progress& progress) const;
-  void overlook(Seconds outage) { saved_.overlook(outage); }
+  WorkClock& clock() { return saved_.clock(); }
 
   // Goes on with the unsolved batches, and makes each of its own a stage of `reply_cache`. Returns the worst
   // findings of all, or those of one that failed. `helpers` may be null.

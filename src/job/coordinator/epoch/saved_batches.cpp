@@ -110,7 +110,7 @@ std::optional<SavedBatches::Solved> SavedBatches::put_back(const pb::SavedBatch&
 
 void SavedBatches::add(RhsRange rhs_range, const RefinedBatch& batch) {
   unsaved_[rhs_range.first] = {rhs_range, batch.findings, batch.checksum_change,
-                               now() - std::exchange(counted_until_, now())};
+                               clock_.end_lap(far_behind())};
 }
 
 Seconds SavedBatches::unsaved_work() const {
@@ -121,12 +121,12 @@ Seconds SavedBatches::unsaved_work() const {
 
 Seconds SavedBatches::interval() const { return Seconds(kMostUnsaved * services_.settings.max_lost_work_s); }
 
-bool SavedBatches::is_far_behind() const { return unsaved_work() >= 2 * interval(); }
+bool SavedBatches::is_far_behind() const { return unsaved_work() >= far_behind(); }
 
 void SavedBatches::save_if_due(const Columns& columns, bool work_goes_on) {
   if (const auto turn = saving_.acquire(); unsaved_work() < interval() || now() < next_try_) return;
   std::ignore = save_all(columns);
-  if (!work_goes_on) resume();
+  if (!work_goes_on) clock_.resume();
 }
 
 Status SavedBatches::save_all(const Columns& columns) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "job/coordinator/epoch/columns.hpp"
+#include "job/coordinator/epoch/work_clock.hpp"
 #include "job/protocol/services.hpp"
 
 namespace farsolve::job {
@@ -33,8 +34,8 @@ class SavedBatches {
   // What earlier coordinators had refined beyond those.
   Seconds lost_work() const { return lost_work_; }
 
-  // The time from either of these to the next add() counts as work.
-  void resume() { counted_until_ = now(); }
+  // Each add() ends one of its laps.
+  WorkClock& clock() { return clock_; }
   void add(RhsRange rhs_range, const RefinedBatch& batch);
   // The coordinator's latest batch. The ReplyCache answers for its work, until the next begins.
   void set_own(Index first_rhs) { own_ = first_rhs; }
@@ -46,10 +47,9 @@ class SavedBatches {
   // So much is unsaved that refinement should wait for the store.
   bool is_far_behind() const;
   void add_to(pb::Progress& progress) const;
-  // So much of the time since the last batch was no work.
-  void overlook(Seconds outage) { counted_until_ = std::min<Instant>(now(), counted_until_ + outage); }
 
  private:
+  Seconds far_behind() const { return 2 * interval(); }
   Seconds unsaved_work() const;
   Status save(const Solved& batch, const Columns& columns);
   Result<Buffer> read(const pb::SavedBatch& saved, Instant began);
@@ -66,7 +66,8 @@ class SavedBatches {
   std::map<Index, Solved> unsaved_;  // by their first right-hand side
   Index own_ = -1;
   Seconds lost_work_{};
-  Instant counted_until_{}, next_try_{};
+  WorkClock clock_;
+  Instant next_try_{};
   Semaphore saving_{1};
 };
 
