@@ -155,7 +155,7 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
                           task == wire::ReadParts::MULTIPLY_DOUBLED;
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
   // A copy, since it may be replaced while it waits.
-  if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene();
+  if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene(false);
   std::map<Index, WorkerId> taken_over;
   const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
   run_hedged_pass(peers_, parts_, common, tree,

@@ -35,7 +35,8 @@ class DistributedMatrix {
   // A part has been sent again, to another worker. It may be called during a pass.
   void move(const PlacedPart& part) { parts_.at(part.block.index()) = part; }
   // Unless it is empty, `convene` waits until a product with A may set out, and gives its company.
-  void keep_company(std::function<wire::Company()> convene) { convene_ = std::move(convene); }
+  using Convene = std::function<wire::Company(bool is_light)>;
+  void keep_company(Convene convene) { convene_ = std::move(convene); }
   // One pass by the whole group.
   wire::InputPass request_for(wire::InputPass::Task task) const;
   With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
@@ -85,7 +86,7 @@ class DistributedMatrix {
   std::vector<PlacedPart> parts_;
   Semaphore reading_{1};  // a worker keeps only what was shared last
   Index passes_ = 0;
-  std::function<wire::Company()> convene_;
+  Convene convene_;
   Recall recall_;
 };
 

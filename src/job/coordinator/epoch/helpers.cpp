@@ -315,7 +315,7 @@ void Helpers::convene(Pair& pair, Lockstep::Member& member, Index ticket) {
     const auto reply = worker_group_.call<wire::Convened>(*pair.helper, request, parts);
     if (!reply) return;
     if (reply->message.wants_pass()) {
-      *request.mutable_company() = member.await_departure();
+      *request.mutable_company() = member.await_departure(reply->message.is_light());
       request.set_passes(request.passes() + 1);
     } else if (member.rest(); !send_certificate(pair)) {
       return;
@@ -325,7 +325,7 @@ void Helpers::convene(Pair& pair, Lockstep::Member& member, Index ticket) {
 
 std::shared_ptr<void> Helpers::join_in() {
   matrix_.keep_company(
-      [member = std::make_shared<Lockstep::Member>(lockstep_)] { return member->await_departure(); });
+      std::bind_front(&Lockstep::Member::await_departure, std::make_shared<Lockstep::Member>(lockstep_)));
   return {nullptr, [this](void*) { matrix_.keep_company({}); }};
 }
 

@@ -17,13 +17,18 @@ Lockstep::Member::~Member() {
   all_.changed_.notify();
 }
 
-wire::Company Lockstep::Member::await_departure() {
-  const Seconds patience =
-      std::min(all_.most_patience(), std::max<Seconds>(all_.patience_, now() - set_out_));
-  state_ = State::waiting;
-  all_.changed_.wait_for(patience,
-                         [this] { return state_ != State::waiting || all_.count(State::on_its_way) == 0; });
-  if (state_ == State::waiting) all_.depart(patience);
+wire::Company Lockstep::Member::await_departure(bool is_light) {
+  const Seconds patience = std::max<Seconds>(all_.patience_, now() - set_out_);
+  const Instant latest = now() + all_.most_patience();
+  const State own = state_ = is_light ? State::waiting_for_light : State::waiting;
+  while (state_ == own) {
+    const auto has_departed = [this, before = all_.departures_] { return all_.departures_ != before; };
+    all_.changed_.wait_for(std::clamp<Seconds>(latest - now(), {}, patience),
+                           [&] { return has_departed() || all_.count(State::on_its_way) == 0; });
+    if (has_departed()) continue;
+    const bool lets_light_go = now() < latest && all_.count(State::waiting_for_light) > 0;
+    all_.depart(lets_light_go ? State::waiting_for_light : own, std::min(patience, all_.most_patience()));
+  }
   set_out_ = now();
   return company_;
 }
@@ -37,16 +42,16 @@ Index Lockstep::count(Member::State state) const {
   return std::ranges::count(members_, state, &Member::state_);
 }
 
-void Lockstep::depart(Seconds patience) {
+void Lockstep::depart(Member::State those, Seconds patience) {
   using State = Member::State;
   if (count(State::on_its_way) > 0) probe("solve.pass_left_a_batch_behind");
   wire::Company company;
   company.set_departure(++departures_);
-  company.set_size(count(State::waiting));
+  company.set_size(count(those));
   company.set_patience_s(patience.count() / 4);  // of the readers: those that set out come soon
   for (Member* member : members_) {
     if (member->state_ == State::on_its_way) member->state_ = State::left_behind;
-    if (member->state_ == State::waiting) member->state_ = State::on_its_way, member->company_ = company;
+    if (member->state_ == those) member->state_ = State::on_its_way, member->company_ = company;
   }
   changed_.notify();
 }

@@ -12,6 +12,7 @@ namespace farsolve::job {
 // slowest batch, so waiting costs little, while a batch that is left behind costs every reader a pass of its
 // own. That happens only once a member has waited for as long as its own way took, and for the least
 // `patience`. Whoever misses a pass is not waited for again until it has shown up.
+// Batches need different numbers of light passes. So those go first, and all meet again for the heavy one.
 class Lockstep {
  public:
   explicit Lockstep(Seconds patience) : patience_(patience) {}
@@ -25,13 +26,13 @@ class Lockstep {
     Member(const Member&) = delete;
     ~Member();
 
-    wire::Company await_departure();
+    wire::Company await_departure(bool is_light);
     // It is not waited for, until it asks for a pass again.
     void rest();
 
    private:
     friend Lockstep;
-    enum class State { on_its_way, waiting, resting, left_behind };
+    enum class State { on_its_way, waiting, waiting_for_light, resting, left_behind };
 
     Lockstep& all_;
     State state_ = State::on_its_way;
@@ -41,7 +42,7 @@ class Lockstep {
 
  private:
   Index count(Member::State state) const;
-  void depart(Seconds patience);
+  void depart(Member::State those, Seconds patience);
 
   const Seconds patience_;
   std::list<Member*> members_;

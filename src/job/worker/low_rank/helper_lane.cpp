@@ -11,7 +11,7 @@ constexpr Seconds kForsaken{30};
 
 HelperLane::HelperLane(Peers& peers, Stream stream, matrix::Shape shape)
     : matrix_(peers, stream, std::move(shape)) {
-  matrix_.keep_company([this] { return await_company(); });
+  matrix_.keep_company(std::bind_front(&HelperLane::await_company, this));
 }
 
 Semaphore::Permit HelperLane::begin(const wire::RefineBatch& request) {
@@ -29,8 +29,8 @@ DistributedMatrix& HelperLane::matrix() {
   return matrix_;
 }
 
-wire::Company HelperLane::await_company() {
-  ++wanted_;
+wire::Company HelperLane::await_company(bool is_light) {
+  ++wanted_, is_light_ = is_light;
   changed_.notify();
   if (!changed_.wait_for(patience_ + kForsaken, [this] { return allowed_ >= wanted_; }))
     throw Failure({Code::unavailable, "it was not let on to its next pass"});
@@ -65,6 +65,7 @@ wire::Convened HelperLane::convene(const wire::Convene& request, const Buffer& p
   if (ticket_ > request.ticket()) throw Failure({Code::unavailable, "that batch is over"});
   wire::Convened reply;
   reply.set_wants_pass(wanted_ > request.passes());
+  reply.set_is_light(is_light_);
   return reply;
 }
 

@@ -23,12 +23,13 @@ class HelperLane {
   void certify(numeric::Certificate certificate);
 
  private:
-  wire::Company await_company();
+  wire::Company await_company(bool is_light);
 
   DistributedMatrix matrix_;
   Semaphore refining_{1};
   Index ticket_ = 0;
   Index wanted_ = 0, allowed_ = 0;  // passes of that batch
+  bool is_light_ = false;           // the last that was wanted
   wire::Company company_;           // of the last that was allowed
   Seconds patience_{};
   bool lacks_certificate_ = false;

@@ -8,7 +8,7 @@ namespace farsolve::job {
 namespace {
 
 // Each member works for these seconds before each of its passes, and then leaves. A pass is told as
-// "second:company".
+// "second:company". Negative seconds lead to a light one.
 std::vector<std::string> departures(const std::vector<std::vector<double>>& work_s) {
   std::vector<std::string> told(work_s.size());
   world::World world(1);
@@ -21,8 +21,8 @@ std::vector<std::string> departures(const std::vector<std::vector<double>>& work
     for_each_index(std::ssize(work_s), std::ssize(work_s), [&](Index i) {
       const auto member = next++;
       for (const double seconds : work_s[i]) {
-        sleep_for(Seconds(seconds));
-        const Index company = member->await_departure().size();
+        sleep_for(Seconds(std::abs(seconds)));
+        const Index company = member->await_departure(seconds < 0).size();
         told[i] += fmt::format(" {:.0f}:{}", Seconds(now() - began).count(), company);
       }
       sleep_for(Seconds(3));
@@ -44,6 +44,11 @@ TEST(Lockstep, AMemberThatLeavesIsNotWaitedFor) {
 
 TEST(Lockstep, AStragglerCostsTheOthersTheirPatienceOnlyOnceAndThenJoinsTheirNextPass) {
   EXPECT_EQ(departures({{1, 1, 20}, {30}}), Told({" 11:1 12:1 32:2", " 32:2"}));
+}
+
+TEST(Lockstep, AHeavyPassWaitsForThoseThatNeedMoreLightOnes) {
+  EXPECT_EQ(departures({{-1, 1}, {-1, -8, 8}, {-2, -7, -7, 7}}),
+            Told({" 2:3 25:3", " 2:3 10:2 25:3", " 2:3 10:2 18:1 25:3"}));
 }
 
 TEST(Lockstep, StragglersShareAPass) {
