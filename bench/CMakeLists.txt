@@ -1,6 +1,6 @@
 file(GLOB numeric_sources CONFIGURE_DEPENDS numeric/*.cpp)
 add_executable(numeric_bench ${numeric_sources})
-target_link_libraries(numeric_bench PRIVATE numeric examples codec CLI11::CLI11)
+target_link_libraries(numeric_bench PRIVATE numeric lu examples codec CLI11::CLI11)
 
 add_executable(codec_bench codec/main.cpp)
 target_link_libraries(codec_bench PRIVATE codec CLI11::CLI11)

@@ -27,6 +27,7 @@ struct Cases {
   bool unstored = false;
   Index levels = 0;
   std::vector<std::string> variants{"levels=0", "levels=1", "levels=2"};
+  std::vector<Index> band_heights{2, 3, 1000};
   std::string keep;
   bool coded = false;
 };
@@ -36,12 +37,13 @@ inline const char* name_of(numeric::Verdict verdict) {
                     "unrepresentable", "too_rough",  "undetermined"}[int(verdict)];
 }
 
-// Each prints a table, and all but the last as CSV.
+// Each prints a table, and all but the last two as CSV.
 void time_kernels();
 void time_complex_kernels();
 void measure_growth(const Cases& cases);
 void measure_answers(const Cases& cases);
 void measure_low_rank(const Cases& cases);
 void measure_rounds(const Cases& cases);
+void measure_roots(const Cases& cases);
 
 }  // namespace farsolve::bench

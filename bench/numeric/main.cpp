@@ -42,9 +42,14 @@ int main(int argc, char** argv) {
   low_rank->callback([&] { measure_low_rank(cases); });
   low_rank->add_option("--levels", cases.levels, "Of skeleton rounds");
   CLI::App* rounds = app.add_subcommand("rounds", "Root, bytes, chain and iterations of skeleton rounds");
-  rounds->add_option("variants", cases.variants, "Each like levels=1,tolerance=3e-4");
-  rounds->add_option("--threads", cases.threads);
-  rounds->add_option("--keep", cases.keep, "A folder that keeps the tiles for later runs");
+  CLI::App* root = app.add_subcommand("root", "The time that a ring of holders takes for their root");
+  for (CLI::App* command : {rounds, root}) {
+    command->add_option("variants", cases.variants, "Each like levels=1,tolerance=3e-4");
+    command->add_option("--threads", cases.threads);
+    command->add_option("--keep", cases.keep, "A folder that keeps the tiles for later runs");
+  }
+  root->add_option("--bands", cases.band_heights, "Blocks of rows in each")->delimiter(',');
+  root->callback([&] { measure_roots(cases); });
   rounds->callback([&] { measure_rounds(cases); });
   CLI11_PARSE(app, argc, argv);
 }

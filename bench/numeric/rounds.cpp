@@ -10,23 +10,6 @@ namespace {
 
 using namespace low_rank::skeleton;
 
-Options options_of(const std::string& variant) {
-  Options o;
-  const std::map<std::string, Index*> counts{
-      {"levels", &o.levels},       {"colours", &o.colours}, {"neighbours", &o.most_neighbours},
-      {"most_halo", &o.most_halo}, {"width", &o.width},     {"fewest_groups", &o.fewest_groups},
-      {"bits", &o.tiles.bits}};
-  const std::map<std::string, double*> sizes{{"tolerance", &o.tolerance},
-                                             {"tiles", &o.tiles.tolerance},
-                                             {"halo", &o.halo},
-                                             {"rank_of_waves", &o.rank_of_waves}};
-  std::istringstream words(variant);
-  for (std::string name, value; std::getline(words, name, '=') && std::getline(words, value, ',');)
-    counts.contains(name) ? void(*counts.at(name) = std::stol(value))
-                          : void(*sizes.at(name) = std::stod(value));
-  return o;
-}
-
 // The CPU seconds of the longest chain of tasks.
 double chain_of(const FinishedLevel& done) {
   const Level& level = done.level;
@@ -78,7 +61,7 @@ void print_variants(const Cases& cases, const std::string& family, const example
   const TiledSystem<E> system(example, cases, d, cases.keep.empty() ? "" : cases.keep + "/" + name);
   std::map<std::pair<double, Index>, TiledMatrix> copies;
   for (const std::string& variant : cases.variants) {
-    const Options options = options_of(variant);
+    const Options options = skeleton_options_of(variant);
     TiledMatrix& matrix = copies[{options.tiles.tolerance, options.tiles.bits}];
     if (matrix.empty()) matrix = system.rough(options.tiles);
     std::optional<low_rank::TiledLu<T>> lu;
@@ -96,13 +79,28 @@ void print_variants(const Cases& cases, const std::string& family, const example
         name, variant, lu->tiling().n(), lu->tiling().blocks(), double(root_bytes) / 1e6, factor_s,
         system.iterations(*lu), solve_ms(1), solve_ms(64));
     for (const FinishedLevel& level : lu->levels()) print_level(level);
-    fmt::print("  the root's chain: {:.1f} s in panels, {:.1f} s in last updates, and {:.0f} MB\n",
-               lu->chain().factor_s, lu->chain().update_s, double(lu->chain().bytes) / 1e6);
     std::fflush(stdout);
   }
 }
 
 }  // namespace
+
+Options skeleton_options_of(const std::string& variant) {
+  Options o;
+  const std::map<std::string, Index*> counts{
+      {"levels", &o.levels},       {"colours", &o.colours}, {"neighbours", &o.most_neighbours},
+      {"most_halo", &o.most_halo}, {"width", &o.width},     {"fewest_groups", &o.fewest_groups},
+      {"bits", &o.tiles.bits}};
+  const std::map<std::string, double*> sizes{{"tolerance", &o.tolerance},
+                                             {"tiles", &o.tiles.tolerance},
+                                             {"halo", &o.halo},
+                                             {"rank_of_waves", &o.rank_of_waves}};
+  std::istringstream words(variant);
+  for (std::string name, value; std::getline(words, name, '=') && std::getline(words, value, ',');)
+    counts.contains(name) ? void(*counts.at(name) = std::stol(value))
+                          : void(*sizes.at(name) = std::stod(value));
+  return o;
+}
 
 void measure_rounds(const Cases& cases) {
   for (const std::string& family : cases.families) {

@@ -7,6 +7,9 @@
 
 namespace farsolve::bench {
 
+// Of a variant like levels=1,tolerance=3e-4.
+low_rank::skeleton::Options skeleton_options_of(const std::string& variant);
+
 // An example as the factorisation sees it, with a finer copy that stands for A, which is never stored.
 template <Entry E>
 class TiledSystem {

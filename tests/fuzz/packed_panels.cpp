@@ -72,7 +72,8 @@ class Factorisation {
   // Through the engine, which has checks of its own.
   void factor_last(const std::vector<PackedTiles>& column, const std::vector<Panel>& panels) const {
     const Dtype dtype = std::same_as<E, double> ? pb::FLOAT64 : pb::COMPLEX128;
-    const auto engine = lu::low_rank::Engine::create(dtype, tiling_, accuracy_, origin_of(*tiling_), kGiB);
+    const auto engine =
+        lu::low_rank::Engine::create(dtype, Bands::whole(tiling_), accuracy_, origin_of(*tiling_), kGiB);
     engine->take_column(tiling_->blocks() - 1, 0);
     engine->supply(tiling_->blocks() - 1, column);
     while (const auto step = engine->next_wanted()) engine->receive(panels[*step].lower);

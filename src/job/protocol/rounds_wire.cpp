@@ -10,6 +10,8 @@ constexpr double kBytesPerSecondOfSilence = 15e6;
 constexpr Index kMostLevels = 64;
 // Narrower tiles were asked for, so those of the later levels and the root are no wider.
 constexpr Index kNarrowestUsualTile = 256;
+// Their tasks are short beside the hops of a root's steps, so a further level pays sooner.
+constexpr Index kFewestNarrowGroups = 14;
 
 Seconds silence_before_running_again(const wire::StartRounds& start) {
   const double share = double(start.compressed_bytes()) / std::max(start.threads_size(), 1);
@@ -30,7 +32,8 @@ pb::Blob save_at_any(Peers& peers, std::span<const WorkerId> savers, const wire:
 
 numeric::low_rank::skeleton::Options skeleton_options(const pb::Attempt& attempt) {
   auto options = numeric::low_rank::skeleton::options_for(accuracy_of(attempt), attempt.skeleton_levels());
-  if (attempt.panel_width() < kNarrowestUsualTile) options.width = attempt.panel_width();
+  if (attempt.panel_width() < kNarrowestUsualTile)
+    options.width = attempt.panel_width(), options.fewest_groups = kFewestNarrowGroups;
   return options;
 }
 

@@ -6,6 +6,7 @@
 
 #include "core/api/dtype.hpp"
 #include "lu/low_rank/history.hpp"
+#include "numeric/low_rank/bands.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
 
 namespace farsolve::lu::low_rank {
@@ -31,12 +32,13 @@ struct Task {
 class Engine {
  public:
   // It asks for no more multipliers while those that it has yet to use take `window` bytes.
-  static std::unique_ptr<Engine> create(Dtype dtype, std::shared_ptr<const numeric::low_rank::Tiling> tiling,
+  static std::unique_ptr<Engine> create(Dtype dtype, numeric::low_rank::Bands bands,
                                         numeric::low_rank::Accuracy accuracy, PanelDigest origin,
                                         Bytes window);
   virtual ~Engine() = default;
 
-  // Without those that wait for their tiles.
+  virtual const numeric::low_rank::Bands& bands() const = 0;
+  // Without those that wait for their tiles, or are partway through a step: no digest names their state.
   virtual std::vector<ColumnState> columns() const = 0;
   virtual Bytes size() const = 0;
   // While no task runs. Drops all other columns, and all multipliers.
@@ -45,11 +47,12 @@ class Engine {
   virtual bool take_column(Index number, Index replica) = 0;
   virtual void supply(Index number, std::vector<numeric::low_rank::PackedTiles> tiles) = 0;
 
-  // Names each step once.
+  // Names each step once. Its bands must then come in order.
   virtual std::optional<Index> next_wanted() = 0;
-  virtual void receive(numeric::low_rank::Multipliers multipliers) = 0;
+  virtual void receive(numeric::low_rank::Band band) = 0;
+  void receive(const numeric::low_rank::Multipliers& multipliers);
   // For passing on. They stay for a few steps after their last use.
-  virtual const numeric::low_rank::Multipliers* multipliers(Index step) const = 0;
+  virtual const numeric::low_rank::Band* band(Index step, Index number) const = 0;
   virtual bool will_have_multipliers(Index step) const = 0;
 
   // The work of the column whose turn comes first. Columns from `factor_below` on are only updated.

@@ -11,9 +11,15 @@ bool ascends_within(const std::vector<Index>& positions, Index first, Index end)
          std::ranges::adjacent_find(positions, std::greater_equal{}) == positions.end();
 }
 
-Pivots parse_pivots(const Tiling& tiling, const std::string& note) {
+void check_shape(const PackedTiles& tiles, Index i, Index rows, Index cols) {
+  validate(tiles.shape(i).rows == rows && tiles.shape(i).cols == cols, "a panel's tiles fit the tiling");
+}
+
+}  // namespace
+
+Pivots Pivots::decode(const Tiling& tiling, const std::string& bytes) {
   pb::Pivots message;
-  validate(message.ParseFromString(note) && is_below(message.step(), tiling.blocks()), "a panel has a step");
+  validate(message.ParseFromString(bytes) && is_below(message.step(), tiling.blocks()), "a panel has a step");
   const Pivots pivots{message.step(),
                       {message.losers().begin(), message.losers().end()},
                       {message.winners().begin(), message.winners().end()},
@@ -31,38 +37,40 @@ Pivots parse_pivots(const Tiling& tiling, const std::string& note) {
   return pivots;
 }
 
-void check_shape(const PackedTiles& tiles, Index i, Index rows, Index cols) {
-  validate(tiles.shape(i).rows == rows && tiles.shape(i).cols == cols, "a panel's tiles fit the tiling");
+std::string Pivots::encode() const {
+  pb::Pivots message;
+  message.set_step(int(step));
+  message.mutable_losers()->Assign(losers.begin(), losers.end());
+  message.mutable_winners()->Assign(winners.begin(), winners.end());
+  message.mutable_displaced()->Assign(displaced.begin(), displaced.end());
+  message.set_previous_digest(previous_digest);
+  message.set_max_u(max_u);
+  message.set_max_multiplier(max_multiplier);
+  message.set_zero_pivot(zero_pivot);
+  message.set_usual_pivot(usual_pivot);
+  return message.SerializeAsString();
 }
 
-}  // namespace
+bool Pivots::swaps_as(const Pivots& other) const {
+  return losers == other.losers && winners == other.winners && displaced == other.displaced;
+}
+
+void check_multipliers(const Tiling& tiling, const Pivots& pivots, const PackedTiles& tiles, Index first) {
+  for (Index i = 0; i < tiles.size(); ++i) {
+    check_shape(tiles, i,
+                first + i == 0 ? std::ssize(pivots.displaced) : tiling.width(pivots.step + first + i),
+                tiling.width(pivots.step));
+  }
+}
 
 PanelDigest origin_of(const Tiling& tiling) { return checksum(tiling.encode().view()); }
 
 Multipliers::Multipliers(const Tiling& tiling, Buffer bytes)
     : tiles_(std::move(bytes)),
-      pivots_(parse_pivots(tiling, tiles_.note())),
+      pivots_(Pivots::decode(tiling, tiles_.note())),
       digest_(checksum(tiles_.bytes().view())) {
-  const Index step = pivots_.step, width = tiling.width(step);
-  validate(tiles_.size() == tiling.blocks() - step, "a panel has a tile for each block below it");
-  check_shape(tiles_, 0, std::ssize(pivots_.displaced), width);
-  for (Index i = 1; i < tiles_.size(); ++i) check_shape(tiles_, i, tiling.width(step + i), width);
-}
-
-template <Scalar T>
-Multipliers Multipliers::pack(const Tiling& tiling, const Pivots& pivots, std::span<const Tile<T>> tiles,
-                              Accuracy accuracy) {
-  pb::Pivots message;
-  message.set_step(int(pivots.step));
-  message.mutable_losers()->Assign(pivots.losers.begin(), pivots.losers.end());
-  message.mutable_winners()->Assign(pivots.winners.begin(), pivots.winners.end());
-  message.mutable_displaced()->Assign(pivots.displaced.begin(), pivots.displaced.end());
-  message.set_previous_digest(pivots.previous_digest);
-  message.set_max_u(pivots.max_u);
-  message.set_max_multiplier(pivots.max_multiplier);
-  message.set_zero_pivot(pivots.zero_pivot);
-  message.set_usual_pivot(pivots.usual_pivot);
-  return {tiling, PackedTiles::pack<T>(tiles, accuracy, message.SerializeAsString()).bytes()};
+  validate(tiles_.size() == tiling.blocks() - pivots_.step, "a panel has a tile for each block below it");
+  check_multipliers(tiling, pivots_, tiles_, 0);
 }
 
 Buffer Panel::encode() const {
@@ -79,9 +87,5 @@ Panel Panel::decode(const Tiling& tiling, const Buffer& bytes) {
   check_shape(panel.inverse, 0, width, width);
   return panel;
 }
-
-#define INSTANTIATE(T) \
-  template Multipliers Multipliers::pack<T>(const Tiling&, const Pivots&, std::span<const Tile<T>>, Accuracy);
-FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

@@ -24,19 +24,24 @@ struct Pivots {
   double max_multiplier = 0;
   bool zero_pivot = false;
   double usual_pivot = 0;  // what three quarters of them do not exceed, over the Frobenius norm of A11
+
+  bool swaps_as(const Pivots& other) const;
+  std::string encode() const;
+  // Throws Failure unless the bytes are a step of this tiling.
+  static Pivots decode(const Tiling& tiling, const std::string& bytes);
 };
+
+// Throws Failure unless these have the shapes of the step's tiles from `first` on.
+void check_multipliers(const Tiling& tiling, const Pivots& pivots, const PackedTiles& tiles, Index first);
 
 // The multipliers A21·A11⁻¹ of one step, with its pivots: all that the columns to its right need of it.
 class Multipliers {
  public:
   // Throws Failure unless the bytes are a step of this tiling.
   Multipliers(const Tiling& tiling, Buffer bytes);
-  // `tiles` are for the displaced rows, and then for each block below the diagonal.
-  template <Scalar T>
-  static Multipliers pack(const Tiling& tiling, const Pivots& pivots, std::span<const Tile<T>> tiles,
-                          Accuracy accuracy);
 
   const Pivots& pivots() const { return pivots_; }
+  // For the displaced rows, and then for each block below the diagonal.
   const PackedTiles& tiles() const { return tiles_; }
   const Buffer& bytes() const { return tiles_.bytes(); }
   PanelDigest digest() const { return digest_; }

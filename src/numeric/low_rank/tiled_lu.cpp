@@ -4,7 +4,6 @@
 
 #include "numeric/low_rank/block_column.hpp"
 #include "numeric/low_rank/substitution.hpp"
-#include "numeric/timed.hpp"
 
 namespace farsolve::numeric::low_rank {
 
@@ -21,26 +20,20 @@ TiledLu<T>::TiledLu(const Tiling& tiling, skeleton::TiledMatrix matrix, const sk
   for_each(std::ssize(matrix), [&](Index j) {
     for (const PackedTiles& tile : std::exchange(matrix[j], {})) tiles[j].push_back(tile.unpack<T>(0));
   });
+  const Bands bands = levels_.empty() ? Bands::whole(tiling_) : Bands::of_root(tiling_);
   for (auto& column : tiles)
-    columns.emplace_back(tiling_, std::ssize(columns), std::move(column), accuracy, origin);
+    columns.emplace_back(bands, std::ssize(columns), std::move(column), accuracy, origin);
 
   // The next panel is factored as soon as it is updated, beside the other columns' updates.
   std::shared_ptr<const Step<T>> next;
   const auto factor_first = [&] {
-    const Multipliers multipliers = timed(chain_.factor_s, [&] { return columns.front().factor(); });
-    chain_.bytes += multipliers.bytes().size();
-    panels_.push_back(columns.front().finish(multipliers));
-    next = std::make_shared<const Step<T>>(multipliers);
+    next = std::make_shared<const Step<T>>(panels_.emplace_back(columns.front().factor_whole()).lower);
   };
   if (!columns.empty()) factor_first();
   while (columns.size() > 1) {
     columns.pop_front();
     for_each(std::ssize(columns), [&, step = next](Index j) {
-      double off_chain_s = 0;
-      timed(j == 0 ? chain_.update_s : off_chain_s, [&] {
-        columns[j].apply(step);
-        while (columns[j].must_recompress()) columns[j].recompress();
-      });
+      columns[j].apply(*step);
       if (j == 0) factor_first();
     });
   }

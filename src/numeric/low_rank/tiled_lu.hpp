@@ -10,12 +10,6 @@ namespace farsolve::numeric::low_rank {
 template <Scalar T>
 class TiledLu {
  public:
-  // What each step of the root must wait for, added up. Times are CPU times.
-  struct Chain {
-    double factor_s = 0, update_s = 0;
-    Bytes bytes = 0;
-  };
-
   TiledLu(const Tiling& tiling, skeleton::TiledMatrix matrix, const skeleton::Options& options,
           const skeleton::ForEach& for_each);
 
@@ -23,7 +17,6 @@ class TiledLu {
   // Of the root.
   const Tiling& tiling() const { return *tiling_; }
   const std::vector<Panel>& panels() const { return panels_; }
-  const Chain& chain() const { return chain_; }
   // Dense factors have n².
   Index entries() const;
 
@@ -38,7 +31,6 @@ class TiledLu {
   std::vector<skeleton::FinishedLevel> levels_;
   std::shared_ptr<const Tiling> tiling_;
   std::vector<Panel> panels_;
-  Chain chain_;
 };
 
 }  // namespace farsolve::numeric::low_rank

@@ -149,6 +149,10 @@ void LowRankAuditor::check_panel(const Event& reply, const wire::GetPanel& reque
   if (request.whole()) {
     const Panel panel = Panel::decode(replay.tiling(), bytes);
     reply.packet_was_altered ? replay.admit(panel) : replay.check(panel, reply.from);
+  } else if (replay.bands().count(request.step()) > 1) {
+    // A band is judged by the panels that are made of it. Who has mixed it with which others is not known.
+    epochs_.at(request.epoch())->rounds_excused |= reply.packet_was_altered;
+    probe("audit.band");
   } else {
     const Multipliers multipliers(replay.tiling(), bytes);
     reply.packet_was_altered ? replay.admit(multipliers) : replay.check(multipliers, reply.from);

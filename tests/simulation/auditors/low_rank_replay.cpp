@@ -50,6 +50,8 @@ LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt, b
   if (rounds) tiling_ = std::make_shared<Tiling>(rounds_.emplace(attempt, *tiling_, columns_).root());
 }
 
+Bands LowRankReplay::bands() const { return rounds_ ? Bands::of_root(tiling_) : Bands::whole(tiling_); }
+
 void LowRankReplay::check_link(Index number, const Buffer& link, std::string_view whose) {
   rounds().check_link(number, link, whose);
   origin_ = rounds().root_origin().value_or(origin_);
@@ -144,12 +146,9 @@ template <numeric::Scalar T>
 Panel LowRankReplay::panel_after(const std::vector<const Multipliers*>& chain) const {
   std::vector<Tile<T>> tiles;
   for (const PackedTiles& packed : columns_.at(chain.size())) tiles.push_back(packed.unpack<T>(0));
-  BlockColumn<T> column(tiling_, std::ssize(chain), std::move(tiles), accuracy_, origin_);
-  for (const Multipliers* step : chain) {
-    column.apply(std::make_shared<const Step<T>>(*step));
-    while (column.must_recompress()) column.recompress();
-  }
-  return column.finish(column.factor());
+  BlockColumn<T> column(bands(), std::ssize(chain), std::move(tiles), accuracy_, origin_);
+  for (const Multipliers* step : chain) column.apply(Step<T>(*step));
+  return column.factor_whole();
 }
 
 std::optional<std::vector<const Multipliers*>> LowRankReplay::chain_to(PanelDigest last) const {

@@ -22,6 +22,7 @@ class LowRankReplay {
   // Of the rounds. The last is the origin of the panels.
   void check_link(Index number, const Buffer& link, std::string_view whose);
   const job::low_rank::Tiling& tiling() const { return *tiling_; }
+  numeric::low_rank::Bands bands() const;
   bool has_strays() const { return has_strays_; }
   // Of A's entries, how many its compressed tiles keep.
   double share_of_entries() const;

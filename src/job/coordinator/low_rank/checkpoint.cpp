@@ -10,7 +10,7 @@ constexpr Index kSavesAtOnce = 16;
 constexpr Index kWorkersPerGroupSave = 4;
 constexpr Seconds kRetryInterval{1};
 
-// Those that hold neither a column nor a slab, if there are enough of them.
+// Those that hold no column, slab or shelf, if there are enough of them.
 std::vector<WorkerId> savers_in(const WorkerGroup& worker_group, const Team& team) {
   std::vector<bool> busy(worker_group.size());
   for (Index column = team.finished; column < std::ssize(team.holders); ++column) {
@@ -20,6 +20,9 @@ std::vector<WorkerId> savers_in(const WorkerGroup& worker_group, const Team& tea
   }
   for (const Slab& slab : team.slabs) {
     for (const WorkerId holder : slab.holders) busy[holder] = true;
+  }
+  for (const std::vector<WorkerId>& holders : team.shelves) {
+    for (const WorkerId holder : holders) busy[holder] = true;
   }
   std::vector<WorkerId> idle;
   for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {

@@ -19,6 +19,7 @@ constexpr Seconds kBetweenOrders{1};
 constexpr double kMostEntries = 0.6;
 // A few strips may be dense in any matrix, as those of constraints are. They do not wait for a verdict.
 constexpr Index kStripsPerDenseOne = 8;
+constexpr Index kStripsPerLastOne = 16;
 // Once all but one in so many compressors are done, those may take so many times as long, and a little more.
 constexpr Index kCompressorsPerLateOne = 8;
 constexpr double kLateFactor = 1.05;
@@ -314,6 +315,16 @@ void Compression::note(Index strip, const wire::MadeStrip& made) {
       std::ranges::find(holders_[strip], made.has_maker() ? made.maker() : lu::low_rank::kNobody);
   if (maker != holders_[strip].end()) std::iter_swap(holders_[strip].begin(), maker);
   changed_.notify();
+}
+
+Bytes Compression::await_most_strips() {
+  changed_.wait([this] {
+    const Index left = std::ssize(holders_) - std::ssize(made_) + given_up_;
+    return !made_.empty() && left <= std::ssize(holders_) / kStripsPerLastOne;
+  });
+  Bytes bytes = 0;
+  for (const auto& [strip, made] : made_) bytes += made.bytes();
+  return bytes * std::ssize(holders_) / std::ssize(made_);
 }
 
 void Compression::await_failure() {

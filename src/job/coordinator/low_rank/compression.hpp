@@ -25,6 +25,8 @@ class Compression {
   // Gives every worker the analysis. If the strips are `needed`, returns once each has a holder. The twins'
   // copies follow in the background.
   std::optional<AttemptFailure> run(const Tiling& tiling, bool needed);
+  // Waits until only a few of the strips that are needed are left, and returns about the bytes of all.
+  Bytes await_most_strips();
   // Lets the fine copy's tiles move to their patches, in the background. That keeps every worker busy, so it
   // is best done while the factorisation needs only a few. It may be called again.
   void fill_patches();

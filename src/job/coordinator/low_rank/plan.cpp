@@ -12,10 +12,22 @@ constexpr double kSlabShare = 1.0 / 6, kColumnShare = 1.0 / 3;
 // A root is factored in a second or two, in which its slabs must be filled. Each adds two hops to a solve.
 constexpr Bytes kRootSlabBytes = 64 * kMiB;
 constexpr Index kMostRootSlabs = 3;
+constexpr Index kSitesForRoot = 3, kLongestRootRing = 64;
 // Of the median. Reading is about half of compressing, so a quick worker makes a second strip sooner than one
 // at this pace makes its first.
 constexpr double kLaggingPace = 0.7;
 constexpr Index kFewestToSpareSome = 24, kWorkersPerLaggard = 4;
+
+// Its steps overlap, so it is as quick as its busiest holder. Each ring should fit into a site, beside the
+// coordinator's.
+Index ring_for_root(const WorkerGroup& worker_group) {
+  std::map<lu::SiteId, Index> takers;
+  for (const lu::WorkerSlot& slot : worker_group.worker_slots()) takers[slot.site] += slot.threads > 0;
+  std::vector<Index> sizes(kSitesForRoot);
+  for (const auto& [site, count] : takers) sizes.push_back(count);
+  std::ranges::sort(sizes, std::greater{});
+  return std::clamp(sizes[kSitesForRoot - 1], kUsualRing, kLongestRootRing);
+}
 
 PanelDigest best_origin(const WorkerGroup& worker_group, const Checkpoint& checkpoint) {
   if (checkpoint.head().has_analysis()) return checkpoint.head().origin();
@@ -138,7 +150,9 @@ TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, co
   const auto holders_for = [&](double bytes_per_byte, double share) {
     return Index(std::ceil(bytes_per_byte * double(size) / (share * std::max(memory, 1.0))));
   };
-  const Index ring = settings.ring_size > 0 ? settings.ring_size : kUsualRing;
+  const Index ring = settings.ring_size > 0          ? settings.ring_size
+                     : attempt.skeleton_levels() > 0 ? ring_for_root(worker_group)
+                                                     : kUsualRing;
   const Index for_root =
       attempt.skeleton_levels() > 0 ? std::min(ceil_div(size, kRootSlabBytes), kMostRootSlabs) : 1;
   return {.replicas = attempt.single_holders() || settings.twins == 0 ? 1 : 2,

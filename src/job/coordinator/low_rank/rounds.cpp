@@ -61,7 +61,7 @@ bool Rounds::need_strips() const {
   return !plan_.root() || (!saved && std::ssize(recovered_.group_factors) < plan_.groups());
 }
 
-bool Rounds::fit() const {
+bool Rounds::fit(Bytes compressed) const {
   const std::vector<lu::WorkerSlot> slots = worker_group_.worker_slots();
   double threads = 0, least_memory = INFINITY;  // for each thread
   for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
@@ -69,11 +69,10 @@ bool Rounds::fit() const {
     threads += own;
     if (own > 0) least_memory = std::min(least_memory, double(worker_group_.members()[worker].memory) / own);
   }
-  return scheduler::low_rank::rounds_fit(double(job_journal_.attempt().compressed_bytes()),
-                                         least_memory * threads);
+  return scheduler::low_rank::rounds_fit(double(compressed), least_memory * threads);
 }
 
-wire::StartRounds Rounds::start(const Holders& strips) {
+wire::StartRounds Rounds::start(const Holders& strips, Bytes compressed) {
   wire::StartRounds start;
   start.set_epoch(job_journal_.epoch());
   start.set_coordinator(worker_group_.self());
@@ -92,7 +91,7 @@ wire::StartRounds Rounds::start(const Holders& strips) {
   }
   *start.mutable_saved_outcomes() = checkpoint_.early().outcomes();
   *start.mutable_saved_merges() = checkpoint_.early().merges();
-  start.set_compressed_bytes(job_journal_.attempt().compressed_bytes());
+  start.set_compressed_bytes(compressed);
   for (const auto& [number, workers] : recovered_.outcomes) eliminated_.insert(number);
   hosts_.emplace(start, worker_group_.peers(), plan_);
   return start;
@@ -231,8 +230,11 @@ void Rounds::place_shelves(TeamSize size, Team& team) const {
                               worker_group_.self(), team);
 }
 
+// A saver answers late, and the coordinator's site serves its triangular solves.
 std::vector<WorkerId> Rounds::savers_of(Index number) {
   std::vector<WorkerId> savers = hosts_->keepers(number);
+  std::ranges::copy(hosts_->of(plan_.group_at(number)).ready, std::back_inserter(savers));
+  std::ranges::stable_partition(savers, [this](WorkerId one) { return !worker_group_.peers().is_near(one); });
   std::ranges::copy(hosts_of(plan_.group_at(number)), std::back_inserter(savers));
   return savers;
 }

@@ -17,10 +17,10 @@ class Rounds {
   const Plan& plan() const { return plan_; }
   // Whether some task has yet to run, or to run again.
   bool need_strips() const;
-  // Whether every worker has room for its share of the tasks, once A is compressed.
-  bool fit() const;
+  // Whether every worker has room for its share of the tasks, if A is compressed to this size.
+  bool fit(Bytes compressed) const;
   // What the workers must be told before run(). `strips` may be empty unless they are needed.
-  wire::StartRounds start(const Holders& strips);
+  wire::StartRounds start(const Holders& strips, Bytes compressed);
   // Until the root is known, from the `ranks` of each strip's tiles. Returns false as soon as it is clear
   // that the first level eliminates too little. Throws conflict if a task has given two different results.
   // Most workers are idle once a later level has its matrix, and has run a round.

@@ -88,10 +88,10 @@ EpochRun::Ending Run::work() {
   matrix_.set_readers(worker_group_, parts);
   if (const auto fault = std::exchange(carried_.fault, std::nullopt)) record_recovery(*fault, before);
   std::optional<Ending> ending;
-  const Status status = race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); },
-                              [&] { ending = await_attempt_failure(); },
-                              [&] { compression_.await_failure(); }, [&] { sharing_.await_failure(); },
-                              [&] { part_mender_.run(); }, [&] { save_early_work(), idle(); }});
+  const Status status = race(
+      {[&] { prepare(parts), idle(); }, [&] { ending = solve(); }, [&] { ending = await_attempt_failure(); },
+       [&] { compression_.await_failure(); }, [&] { sharing_.await_failure(); }, [&] { part_mender_.run(); },
+       [&] { start_rounds(), idle(); }, [&] { save_early_work(), idle(); }});
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
   if (auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending)) {
@@ -114,7 +114,7 @@ EpochRun::Ending Run::solve() {
     taken_up.value();
   }
   if (auto attempt_failure = compress()) return *attempt_failure;  // A_ij ≈ X_ij·Y_ij
-  if (rounds_ && plan()->links().empty() && !rounds_->fit())
+  if (rounds_ && plan()->links().empty() && !rounds_->fit(job_journal_.attempt().compressed_bytes()))
     do_without_rounds("would take too much of the workers' memory");
   job_journal_.job().clear_reason();
   enter_phase("factoring");
@@ -128,34 +128,37 @@ void Run::do_without_rounds(std::string_view since_they) {
   rounds_.reset();
 }
 
-// Workers hold their tasks' requests until they are told of the rounds, so nothing waits for all to be.
-EpochRun::Ending Run::factor_with_rounds() {
-  const wire::StartRounds start = rounds_->start(compression_.holders());
-  const auto factor = [&]() -> Ending {
-    const Result<bool> paid =
-        capture([&] { return rounds_->run(compression_.ranks(), [this] { compression_.fill_patches(); }); });
-    if (!paid && paid.error().code == Code::conflict) return other_skeletons();
-    pb::Attempt& attempt = job_journal_.attempt();
-    job_journal_.job().mutable_progress()->clear_activity();
-    if (paid.value()) {
-      attempt.set_skeleton_rounds(plan()->rounds_before(plan()->levels()));
-      pass_hold_point("root");
-    } else {
-      probe("rounds.did_not_pay");
-      do_without_rounds("would eliminate too little");
-    }
-    log_time("The skeleton rounds", !plan() || plan()->digests() != recovered_.links);
-    return factor_on_team();
+// The hosts fetch their columns while the last strips are compressed, if memory is ample. Workers hold their
+// tasks' requests until they are told of the rounds, so nothing waits for all to be.
+void Run::start_rounds() {
+  const auto start_early = [this] {
+    const Bytes compressed = compression_.await_most_strips();
+    if (compressed_ || !rounds_ || !plan()->links().empty() || !rounds_->fit(2 * compressed)) idle();
+    start_of_rounds_ = rounds_->start(compression_.holders(), compressed);
+    probe("rounds.started_before_the_last_strip");
   };
-  std::optional<Ending> ending;
-  race({[&] {
-          worker_group_.each(
-              [&](WorkerId worker) { sharing_.await_adoption_by(worker), tell(worker, start); }),
-              idle();
-        },
-        [&] { ending = factor(); }})
-      .value();
-  return std::move(*ending);
+  race({start_early, [this] { changed_.wait([this] { return start_of_rounds_.has_value(); }); }}).value();
+  worker_group_.each(
+      [this](WorkerId worker) { sharing_.await_adoption_by(worker), tell(worker, *start_of_rounds_); });
+}
+
+EpochRun::Ending Run::factor_with_rounds() {
+  if (!start_of_rounds_)
+    start_of_rounds_ = rounds_->start(compression_.holders(), job_journal_.attempt().compressed_bytes());
+  changed_.notify();
+  const Result<bool> paid =
+      capture([&] { return rounds_->run(compression_.ranks(), [this] { compression_.fill_patches(); }); });
+  if (!paid && paid.error().code == Code::conflict) return other_skeletons();
+  job_journal_.job().mutable_progress()->clear_activity();
+  if (paid.value()) {
+    job_journal_.attempt().set_skeleton_rounds(plan()->rounds_before(plan()->levels()));
+    pass_hold_point("root");
+  } else {
+    probe("rounds.did_not_pay");
+    do_without_rounds("would eliminate too little");
+  }
+  log_time("The skeleton rounds", !plan() || plan()->digests() != recovered_.links);
+  return factor_on_team();
 }
 
 EpochRun::Ending Run::factor_on_team() {
@@ -179,10 +182,10 @@ EpochRun::Ending Run::factor_on_team() {
     if (first_step() == ring_tiling().blocks() && job_journal_.attempt().reused_factors()) return;
     if (rounds_ && std::ssize(services_.directory.workers()) > kManyWorkers)
       sleep_for(Seconds(kMostUnsavedAmongMany * services_.settings.max_lost_work_s));
-    // A root's first steps are its longest, and the shelves are filled beside them.
+    // The shelves and the patches are filled beside a root, whose holders are all busy.
     if (rounds_)
       changed_.wait_for(Seconds(kMostUnsaved * services_.settings.max_lost_work_s),
-                        [this] { return 2 * history_.steps() >= ring_tiling().blocks(); });
+                        [this] { return finished(); });
     const auto save_group = [this](Index number) {
       return low_rank::save_group(worker_group_.peers(), job_journal_.epoch(), rounds_->savers_of(number),
                                   number, /*whole_outcome=*/false);

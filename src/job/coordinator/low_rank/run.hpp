@@ -40,6 +40,7 @@ class Run final : public EpochRun {
   std::vector<double> spare_laggards();
   std::optional<AttemptFailure> compress();
   void do_without_rounds(std::string_view since_they);
+  void start_rounds();
   Ending factor_with_rounds();
   Ending factor_on_team();
   bool may_give_way() const;  // to the FP64 rung
@@ -84,6 +85,7 @@ class Run final : public EpochRun {
   Buffer encoded_analysis_;
   bool compressed_ = false;
   std::optional<Rounds> rounds_;
+  std::optional<wire::StartRounds> start_of_rounds_;
   std::optional<Team> team_;
   std::optional<DistributedFactors> factors_;
 

@@ -55,13 +55,15 @@ void Factors::adopt(Buffer encoded, Analysis decoded, PanelDigest digest) {
   rounds = {lu::skeleton::Plan(origin, analysis->tiling.starts)};
 }
 
-void Factors::begin_ring(std::shared_ptr<const Tiling> of, PanelDigest digest, Accuracy accuracy,
-                         Bytes memory) {
+void Factors::begin_ring(std::shared_ptr<const Tiling> of, bool is_root, PanelDigest digest,
+                         Accuracy accuracy, Bytes memory) {
   if (engine && digest == ring_origin) return;
   panels.clear();
   ring_tiling = std::move(of);
   ring_origin = digest;
-  engine = Engine::create(attempt.dtype(), ring_tiling, accuracy, ring_origin, memory / kMemoryPerWindow);
+  using numeric::low_rank::Bands;
+  engine = Engine::create(attempt.dtype(), is_root ? Bands::of_root(ring_tiling) : Bands::whole(ring_tiling),
+                          accuracy, ring_origin, memory / kMemoryPerWindow);
 }
 
 const Tiling& Factors::tiling() const {

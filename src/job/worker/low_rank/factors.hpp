@@ -45,7 +45,8 @@ struct Factors final : HeldFactors {
   void adopt(Buffer encoded, Analysis decoded, PanelDigest digest);
   const Tiling& tiling() const;  // throws Failure before there is an analysis
   // Has the engine and the panels be of this matrix: the compressed one, or the root of the rounds.
-  void begin_ring(std::shared_ptr<const Tiling> of, PanelDigest digest, Accuracy accuracy, Bytes memory);
+  void begin_ring(std::shared_ptr<const Tiling> of, bool is_root, PanelDigest digest, Accuracy accuracy,
+                  Bytes memory);
 
   // Whether `more` fits beside what it has, in a worker's `memory`. If not, the shortage lasts for the epoch.
   bool has_room(Bytes more, Bytes memory);

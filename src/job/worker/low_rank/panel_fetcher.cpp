@@ -8,6 +8,8 @@ namespace {
 
 // Well above a healthy hop, since asking a second source doubles the bytes, and well below a pause.
 Seconds hop_time(Bytes size) { return Seconds(0.12 + double(size) / 40e6); }
+// Most bands have come by then, so that few sources are asked about each.
+constexpr Seconds kBeforeFarSources{0.2};
 
 }  // namespace
 
@@ -32,6 +34,7 @@ Result<Buffer> PanelFetcher::fetch(const wire::GetPanel& request, std::vector<So
 // With a hedge delay, it first waits for the source to have the panel, and then for that many hops.
 Buffer PanelFetcher::fetch_from(wire::GetPanel request, WorkerId source, std::optional<double> hedge_delay) {
   if (hedge_delay) {
+    if (*hedge_delay > 1) sleep_for(kBeforeFarSources);
     request.set_only_size(true);
     const Bytes size = peers_.call<wire::PanelSize>(source, request)->message.size();
     late_.erase(source);

@@ -77,7 +77,7 @@ TeamMember::FetchTiles Session::begin_ring(const wire::StartTeam& plan) {
   if (!plan.shelves().empty()) {
     const auto& root = host().root();
     const Plan& rounds = host_->plan();
-    factors_->begin_ring(root, rounds.digest(), rounds.level(0).options.tiles, memory);
+    factors_->begin_ring(root, /*is_root=*/true, rounds.digest(), rounds.level(0).options.tiles, memory);
     return [this, level = rounds.levels()](Index strip, const std::vector<Index>& columns) {
       return host_->fetch({{Kind::strip, level, strip}, columns});
     };
@@ -86,7 +86,7 @@ TeamMember::FetchTiles Session::begin_ring(const wire::StartTeam& plan) {
   check_analysis();
   if (host_) host_->abandon();
   factors_->attempt.set_skeleton_levels(0);
-  factors_->begin_ring({factors_->analysis, &factors_->tiling()}, factors_->origin,
+  factors_->begin_ring({factors_->analysis, &factors_->tiling()}, /*is_root=*/false, factors_->origin,
                        accuracy_of(factors_->attempt), memory);
   return [this, strips](Index strip, const std::vector<Index>& columns) {
     validate(strip < std::ssize(strips), "a new column's tiles are with peers");

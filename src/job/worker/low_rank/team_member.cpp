@@ -97,10 +97,11 @@ void TeamMember::fetch_multipliers() {
         changed_.wait([&] { return factors_.panels.contains(step); });
         return engine_.receive(factors_.panels.at(step).lower);
       }
-      Multipliers multipliers(tiling_,
-                              fetch(step, false, sources_of_multipliers(team_, step, peers_.self())));
-      validate(multipliers.pivots().step == step, "a source sends the step that was asked for");
-      engine_.receive(std::move(multipliers));
+      const std::vector<Source> sources = sources_of_multipliers(team_, step, peers_.self());
+      for (Index band = 0; band < engine_.bands().count(step); ++band) {
+        engine_.receive(engine_.bands().check(step, band, PackedTiles(fetch(step, band, sources))));
+        changed_.notify();
+      }
     });
   }
 }
@@ -151,7 +152,8 @@ Panel TeamMember::get_panel(Index step) {
   std::optional<Buffer> bytes;
   const auto await_own = [&] { changed_.wait([&] { return factors_.panels.contains(step); }); };
   own ? await_own()
-      : race({await_own, [&] { bytes = sources.empty() ? restore(step) : fetch(step, true, sources); }})
+      : race({await_own,
+              [&] { bytes = sources.empty() ? restore(step) : fetch(step, std::nullopt, sources); }})
             .value();
   if (!bytes) return await_own(), factors_.panels.at(step);
   std::optional<Panel> panel;
@@ -160,11 +162,12 @@ Panel TeamMember::get_panel(Index step) {
   return std::move(*panel);
 }
 
-Buffer TeamMember::fetch(Index step, bool whole, const std::vector<Source>& sources) {
+Buffer TeamMember::fetch(Index step, std::optional<Index> band, const std::vector<Source>& sources) {
   wire::GetPanel request;
   request.set_epoch(plan_.epoch());
   request.set_step(step);
-  request.set_whole(whole);
+  request.set_whole(!band);
+  request.set_band(band.value_or(0));
   for (;; sleep_for(kRetryInterval)) {
     const Result<Buffer> bytes = fetcher_.fetch(request, sources);
     if (!bytes) continue;
@@ -192,8 +195,9 @@ bool TeamMember::will_have_panel(Index step) const {
 
 With<wire::PanelSize> TeamMember::serve(const wire::GetPanel& request) {
   const Index step = request.step();
-  validate(is_below(step, tiling_.blocks()), "a panel is in the matrix");
-  const auto relayed = [&] { return request.whole() ? nullptr : engine_.multipliers(step); };
+  validate(is_below(step, tiling_.blocks()) && is_below(request.band(), engine_.bands().count(step)),
+           "a panel is in the matrix");
+  const auto relayed = [&] { return request.whole() ? nullptr : engine_.band(step, request.band()); };
   changed_.wait([&] {
     const bool expected = will_have_panel(step) || (!request.whole() && engine_.will_have_multipliers(step));
     return relayed() || factors_.panels.contains(step) || !expected;
@@ -207,7 +211,9 @@ With<wire::PanelSize> TeamMember::serve(const wire::GetPanel& request) {
     reply.message.set_size(panel.size());
     if (!request.only_size()) offload(Lane::io, [&] { reply.payload = panel.encode(); });
   } else {
-    const Buffer& bytes = relayed() ? relayed()->bytes() : factors_.panels.at(step).lower.bytes();
+    const Buffer bytes = relayed()
+                             ? relayed()->bytes()
+                             : engine_.bands().cut(factors_.panels.at(step).lower, request.band()).bytes();
     reply.message.set_size(bytes.size());
     if (!request.only_size()) reply.payload = bytes;
   }

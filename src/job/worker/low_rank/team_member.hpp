@@ -39,7 +39,8 @@ class TeamMember {
   void begin_filling(Index slab);
   const Slab& await_slab(Index number, PanelDigest expected);
   void keep(Panel panel);
-  Buffer fetch(Index step, bool whole, const std::vector<Source>& sources);
+  // The whole panel, or one band of its multipliers.
+  Buffer fetch(Index step, std::optional<Index> band, const std::vector<Source>& sources);
   std::optional<Buffer> restore(Index step);
   bool holds(const Slab& slab) const;
   bool will_have_panel(Index step) const;

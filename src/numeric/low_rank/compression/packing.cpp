@@ -139,6 +139,35 @@ const std::byte* unpack_terms(const std::byte* from, Index bits, const Tile<T>& 
   return from;
 }
 
+// A list's bytes, of which the runs are yet to be written, and where those begin.
+std::pair<Buffer, std::byte*> allocate_list(std::span<const TileShape> shapes, Index reals_per_entry,
+                                            Index bits, const std::string& note) {
+  pb::PackedTiles header;
+  header.set_note(note);
+  header.set_bits(int(bits));
+  header.set_is_complex(reals_per_entry == 2);
+  Bytes size = 0;
+  for (const TileShape& tile : shapes) {
+    pb::PackedTiles::Shape& shape = *header.add_tiles();
+    shape.set_rows(int(tile.rows));
+    shape.set_cols(int(tile.cols));
+    if (!tile.is_dense) shape.set_rank(int(tile.rank));
+    shape.set_faint(int(tile.faint));
+    size += size_of(tile, reals_per_entry, bits);
+  }
+  std::string text = header.SerializeAsString();
+  const auto header_size = std::uint32_t(text.size());
+  text.resize(round_up(header_size, kAlignment));
+  const Buffer bytes = Buffer::allocate(kAlignment + std::ssize(text) + size);
+  bytes.as<std::uint32_t>()[0] = header_size;
+  std::memcpy(bytes.data() + kAlignment, text.data(), text.size());
+  return {bytes, bytes.data() + kAlignment + text.size()};
+}
+
+std::byte* copy_runs(std::string_view runs, std::byte* to) {
+  return std::ranges::copy(std::as_bytes(std::span(runs)), to).out;
+}
+
 }  // namespace
 
 Bytes packed_size(Index numbers, Index bits) {
@@ -207,29 +236,39 @@ PackedTiles::PackedTiles(Buffer bytes) : bytes_(std::move(bytes)) {
 template <Scalar T>
 PackedTiles PackedTiles::pack(std::span<const Tile<T>> tiles, Accuracy accuracy, const std::string& note) {
   require(accuracy.is_fp64() == (kAllBits<T> == 64), "tiles are packed in their own precision");
-  pb::PackedTiles header;
-  header.set_note(note);
-  header.set_bits(int(accuracy.bits));
-  header.set_is_complex(kRealsIn<T> == 2);
-  Bytes size = 0;
   std::vector<Balanced<T>> balanced;
-  for (const Tile<T>& tile : tiles) {
-    balanced.emplace_back(tile, accuracy);
-    pb::PackedTiles::Shape& shape = *header.add_tiles();
-    shape.set_rows(int(tile.rows()));
-    shape.set_cols(int(tile.cols()));
-    if (!tile.is_dense()) shape.set_rank(int(tile.rank()));
-    shape.set_faint(int(balanced.back().faint));
-    size += size_of(balanced.back().shape(), kRealsIn<T>, accuracy.bits);
-  }
-  std::string text = header.SerializeAsString();
-  const auto header_size = std::uint32_t(text.size());
-  text.resize(round_up(header_size, kAlignment));
-  const Buffer bytes = Buffer::allocate(kAlignment + std::ssize(text) + size);
-  bytes.as<std::uint32_t>()[0] = header_size;
-  std::memcpy(bytes.data() + kAlignment, text.data(), text.size());
-  std::byte* to = bytes.data() + kAlignment + text.size();
+  std::vector<TileShape> shapes;
+  for (const Tile<T>& tile : tiles) shapes.push_back(balanced.emplace_back(tile, accuracy).shape());
+  auto [bytes, to] = allocate_list(shapes, kRealsIn<T>, accuracy.bits, note);
   for (const Balanced<T>& tile : balanced) to = tile.pack(accuracy.bits, to);
+  return PackedTiles(bytes);
+}
+
+std::string_view PackedTiles::runs_of(Index first, Index end) const {
+  const auto offset = [this](Index i) { return i < size() ? offsets_[i] : bytes_.size(); };
+  return bytes_.view().substr(offset(first), offset(end) - offset(first));
+}
+
+PackedTiles PackedTiles::slice(Index first, Index end) const {
+  require(0 <= first && first <= end && end <= size(), "a slice is within its list");
+  if (end - first == size()) return *this;
+  const auto [bytes, to] =
+      allocate_list(std::span(shapes_).subspan(first, end - first), reals_per_entry_, bits_, note_);
+  copy_runs(runs_of(first, end), to);
+  return PackedTiles(bytes);
+}
+
+PackedTiles PackedTiles::join(std::span<const PackedTiles> lists) {
+  const PackedTiles& last = lists.back();
+  if (lists.size() == 1) return last;
+  std::vector<TileShape> shapes;
+  for (const PackedTiles& list : lists) {
+    validate(list.bits_ == last.bits_ && list.reals_per_entry_ == last.reals_per_entry_,
+             "joined tiles are packed alike");
+    shapes.insert(shapes.end(), list.shapes_.begin(), list.shapes_.end());
+  }
+  auto [bytes, to] = allocate_list(shapes, last.reals_per_entry_, last.bits_, last.note_);
+  for (const PackedTiles& list : lists) to = copy_runs(list.runs_of(0, list.size()), to);
   return PackedTiles(bytes);
 }
 

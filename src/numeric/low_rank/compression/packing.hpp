@@ -41,6 +41,11 @@ class PackedTiles {
   template <Scalar T>
   static PackedTiles pack(std::span<const Tile<T>> tiles, Accuracy accuracy, const std::string& note = {});
 
+  // Both give the bytes that pack() would. Joined lists have the last one's note, and throw Failure unless
+  // they are packed alike.
+  PackedTiles slice(Index first, Index end) const;
+  static PackedTiles join(std::span<const PackedTiles> lists);
+
   const Buffer& bytes() const { return bytes_; }
   const std::string& note() const { return note_; }
   Index size() const { return std::ssize(shapes_); }
@@ -52,6 +57,8 @@ class PackedTiles {
   Tile<T> unpack(Index i) const;
 
  private:
+  std::string_view runs_of(Index first, Index end) const;
+
   Buffer bytes_;
   std::string note_;
   Index bits_ = 0;

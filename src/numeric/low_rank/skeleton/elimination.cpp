@@ -12,7 +12,9 @@ constexpr float kThreshold = 10;
 constexpr float kLeastPivot = 1e-5f;
 // Pivots are sound without a tournament if no multiplier is larger, and X_rr⁻¹ shows no pivot under the
 // least.
-constexpr double kHarmlessMultiplier = 30;
+// Once a tournament has removed the worst, more is allowed: a further one costs a third of the task, and
+// finds only a row or two that are a little over.
+constexpr double kHarmlessMultiplier = 30, kBearableMultiplier = 100;
 constexpr Index kMostTournaments = 6;
 // Of more rows, a core is quicker to compress from samples.
 constexpr Index kSmallCore = 160;
@@ -116,7 +118,8 @@ std::optional<Elimination<T>> eliminate_soundly(Interpolation<T>& id, const Live
       top += tile.rank();
     }
     const double largest = max_abs<T>(multipliers), inverse = max_abs<T>(result.inverse);
-    if (largest <= kHarmlessMultiplier && inverse * kLeastPivot <= 1) return result;
+    if (largest <= (turn == 0 ? kHarmlessMultiplier : kBearableMultiplier) && inverse * kLeastPivot <= 1)
+      return result;
 
     std::vector<Index> unsound;
     std::ranges::set_union(losers(x.rr, x.nr), losers(transpose_of<T>(x.rr), x.rn_transposed),

@@ -12,10 +12,10 @@
 // next matrix (merger.hpp), which goes through another level, or is the *root* and goes to the tournament LU.
 namespace farsolve::numeric::low_rank::skeleton {
 
-// The defaults weigh the root's steps against the chain and the iterations (journal/1301).
+// The defaults weigh the root's steps against the chain and the iterations (journal/1301 and 4041).
 struct Options {
   Index levels = 2;          // at most
-  Index fewest_groups = 14;  // of a further level: the root takes fewer blocks in less time
+  Index fewest_groups = 40;  // of a further level: the root takes fewer blocks in less time
   double tolerance = 1e-3;   // absolute, of what a skeleton misses of one unknown's far row and column
   Accuracy tiles;            // of the updates, and of the next matrix
   Index colours = 5;         // the tasks in a level's longest chain

@@ -17,12 +17,21 @@ Index size_of(std::span<const Survivors> survivors, std::span<const Index> group
   return size;
 }
 
-// A step of the root takes time as the square of its width, so half the width shortens the chain.
-Index next_width(const Level& level, Index size) {
+Index width_of_further_level(const Level& level, Index size) {
   Index widest = 0;
   for (Index g = 0; g < level.groups(); ++g) widest = std::max(widest, level.width(g));
-  const Index width = std::min(level.options.width, std::max(widest, size / kEnoughBlocks));
-  if (level.number + 1 < level.options.levels) return width;
+  return std::min(level.options.width, std::max(widest, size / kEnoughBlocks));
+}
+
+bool needs_further_level(const Level& level, Index size) {
+  return level.number + 1 < level.options.levels &&
+         ceil_div(size, width_of_further_level(level, size)) >= level.options.fewest_groups;
+}
+
+// A step of the root takes time as the square of its width, so half the width shortens the chain.
+Index next_width(const Level& level, Index size) {
+  const Index width = width_of_further_level(level, size);
+  if (needs_further_level(level, size)) return width;
   return std::min(width, std::max(ceil_div(level.options.width, 2), ceil_div(size, kMostNarrowSteps)));
 }
 
@@ -165,7 +174,7 @@ Merger plan_merger(const Level& level, const Contacts& contacts, std::vector<Sur
 
 std::optional<Level> next_level(const Level& level, const Merger& merger, const Contacts& contacts) {
   const Options& options = level.options;
-  if (level.number + 1 >= options.levels || merger.blocks() < options.fewest_groups ||
+  if (!needs_further_level(level, merger.tiling().n()) || merger.blocks() < options.fewest_groups ||
       !pays(level, merger.survivors))
     return std::nullopt;
   return plan_level(options, level.number + 1, merger.tiling().starts, contacts);

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "numeric/low_rank/block_column.hpp"
 #include "numeric/low_rank/reference.hpp"
 #include "tests/unit/numeric/kernels/kernel_matrices.hpp"
 
@@ -30,7 +31,22 @@ struct Case {
   }
 
   std::unique_ptr<Engine> engine(Bytes window = kGiB) const {
-    return Engine::create(dtype, tiling, accuracy, origin_of(*tiling), window);
+    return Engine::create(dtype, bands(), accuracy, origin_of(*tiling), window);
+  }
+  Bands bands() const { return {tiling, height}; }
+  // The same matrix, whose panels are made column by column, in bands of this height.
+  template <numeric::Scalar T>
+  Case in_bands(Index of) const {
+    Case banded = *this;
+    banded.height = of, banded.panels.clear();
+    for (const std::vector<PackedTiles>& packed : columns) {
+      std::vector<Tile<T>> tiles;
+      for (const PackedTiles& tile : packed) tiles.push_back(tile.unpack<T>(0));
+      BlockColumn<T> column(banded.bands(), std::ssize(banded.panels), tiles, accuracy, origin_of(*tiling));
+      for (const Panel& panel : banded.panels) column.apply(Step<T>(panel.lower));
+      banded.panels.push_back(column.factor_whole());
+    }
+    return banded;
   }
   void give(Engine& engine, Index column, Index replica = 0) const {
     if (engine.take_column(column, replica)) engine.supply(column, columns[column]);
@@ -38,6 +54,7 @@ struct Case {
 
   Dtype dtype;
   Accuracy accuracy;
+  Index height = 1000;  // of a band
   std::shared_ptr<const Tiling> tiling;
   std::vector<std::vector<PackedTiles>> columns;
   std::vector<Panel> panels;
@@ -94,7 +111,7 @@ class Rings {
     std::unique_ptr<Engine> engine;
     std::set<Index> unfinished = {};
     std::vector<Task> running = {};
-    std::vector<Index> wanted = {};
+    std::vector<std::pair<Index, Index>> wanted = {};  // steps, with the next band of each
   };
 
   void deal(Index worker) {
@@ -107,7 +124,7 @@ class Rings {
   void advance(Worker& worker) {
     const auto event = random_() % 4;
     if (event == 0) {
-      if (const auto step = worker.engine->next_wanted()) worker.wanted.push_back(*step);
+      if (const auto step = worker.engine->next_wanted()) worker.wanted.emplace_back(*step, 0);
     } else if (event == 1 && !worker.wanted.empty()) {
       deliver(worker, worker.wanted.begin() + random_() % worker.wanted.size());
     } else if (event == 2 && worker.running.size() < 3) {
@@ -119,12 +136,14 @@ class Rings {
   }
 
   // From any engine that would relay them, or from a finished panel.
-  void deliver(Worker& worker, std::vector<Index>::iterator step) {
-    const Multipliers* found = workers_[random_() % workers_.size()].engine->multipliers(*step);
-    if (!found && finished_.contains(*step)) found = &finished_.at(*step).lower;
-    if (!found) return;
-    worker.engine->receive(Multipliers(*case_.tiling, found->bytes()));
-    worker.wanted.erase(step);
+  void deliver(Worker& worker, std::vector<std::pair<Index, Index>>::iterator wanted) {
+    auto& [step, band] = *wanted;
+    const Bands bands = case_.bands();
+    const Band* relayed = workers_[random_() % workers_.size()].engine->band(step, band);
+    if (!relayed && !finished_.contains(step)) return;
+    const Band found = relayed ? *relayed : bands.cut(finished_.at(step).lower, band);
+    worker.engine->receive(bands.check(step, band, PackedTiles(found.bytes())));
+    if (++band == bands.count(step)) worker.wanted.erase(wanted);
   }
 
   void end_task(Worker& worker) {
@@ -191,7 +210,7 @@ TEST(LowRankEngine, FactorsOnlyAsFarAsItMay) {
   const auto engine = random.engine();
   for (const Index column : {0, 1, 2}) random.give(*engine, column);
   EXPECT_EQ(work_off(*engine, 1), std::vector<Index>{0});
-  EXPECT_EQ(engine->multipliers(1), nullptr);
+  EXPECT_EQ(engine->band(1, 0), nullptr);
   EXPECT_EQ(work_off(*engine), (std::vector<Index>{1, 2}));
 }
 
@@ -209,6 +228,71 @@ TEST(LowRankEngine, StopsAColumnAtMultipliersOfAnotherHistory) {
   ASSERT_EQ(engine->columns().size(), 1);
   EXPECT_EQ(engine->columns()[0].step, 1);
   EXPECT_EQ(engine->columns()[0].last_digest, ours.panels[0].lower.digest());
+}
+
+TEST(LowRankEngine, ComputesTheSameBitsInBandsInAnyOrder) {
+  const Case spheres(numeric::charged_spheres(3, 200), 24), random(Problem("random", 150), 5, true);
+  for (const Index height : {1, 2, 5}) {
+    expect_the_reference_on_any_team(spheres.in_bands<float>(height));
+    expect_the_reference_on_any_team(random.in_bands<float>(height));
+  }
+  expect_the_reference_on_any_team(
+      Case(ComplexProblem("complex-random", 61), 5, true).in_bands<std::complex<float>>(2));
+}
+
+TEST(LowRankEngine, ReplaysColumnsThatWerePartwayThroughAStep) {
+  const Case random = Case(Problem("random", 100), 4, true).in_bands<float>(3);
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    Rings rings(random, 3, 1 + seed % 2, seed, seed % 3 == 0 ? 1 : kGiB);
+    for (Index left = 4; left > 0; --left) rings.advance(100 + 300 * seed), rings.interrupt();
+    rings.expect_the_reference();
+  }
+}
+
+// The last column that makes its head, if each has only the earlier steps' rows of the blocks before `end`.
+Index heads_made_within(const Case& of, Index end) {
+  const Bands bands = of.bands();
+  for (Index column = 1;; ++column) {
+    const auto engine = of.engine();
+    of.give(*engine, column);
+    for (Index step = 0; step < column; ++step) {
+      for (Index band = 0; band < bands.count(step) && bands.end(step, band) <= end; ++band)
+        engine->receive(bands.cut(of.panels[step].lower, band));
+    }
+    work_off(*engine);
+    EXPECT_TRUE(engine->columns().empty()) << "it is partway through a step";
+    if (!engine->band(column, 0)) return column - 1;
+  }
+}
+
+TEST(LowRankEngine, MakesHeadsBeforeTheRowsBelowHaveCome) {
+  EXPECT_EQ(heads_made_within(Case(numeric::charged_spheres(3, 200), 48).in_bands<float>(2), 6), 4);
+}
+
+TEST(LowRankEngine, LetsAllRowsPlayIfTheHeadHasNoSoundPivots) {
+  Case hollow(Problem("random", 24), 3, true);
+  const auto zero = Tile<float>{{}, numeric::Matrix<float>::zeros(3, 3)};
+  for (Index i = 0; i < 6; ++i) hollow.columns[0][i] = PackedTiles::pack<float>({&zero, 1}, 16);
+  const Case banded = hollow.in_bands<float>(2);
+  const Pivots& pivots = banded.panels[0].lower.pivots();
+  EXPECT_FALSE(pivots.zero_pivot);
+  ASSERT_EQ(pivots.winners.size(), 3);
+  EXPECT_GE(pivots.winners[0], 18);
+  expect_the_reference_on_any_team(banded);
+}
+
+TEST(LowRankEngine, StopsAColumnAtABandWithOtherPivotsThanItsHead) {
+  const Case ours = Case(Problem("random", 24, 1), 4, true).in_bands<float>(2);
+  const Case theirs = Case(Problem("random", 24, 2), 4, true).in_bands<float>(2);
+  ASSERT_FALSE(ours.panels[0].lower.pivots().swaps_as(theirs.panels[0].lower.pivots()));
+  const auto engine = ours.engine();
+  ours.give(*engine, 1);
+  engine->receive(ours.bands().cut(ours.panels[0].lower, 0));
+  for (const Index band : {1, 2}) engine->receive(ours.bands().cut(theirs.panels[0].lower, band));
+
+  EXPECT_TRUE(work_off(*engine).empty());
+  EXPECT_EQ(engine->disagreement(), 0);
+  EXPECT_TRUE(engine->columns().empty());
 }
 
 }  // namespace
