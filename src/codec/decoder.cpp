@@ -48,7 +48,7 @@ Status Decoder::for_each_piece(std::string_view coded, Shape shape, const Serves
       arithmetic.reset(), visit(piece, factors, numbers), arithmetic.emplace();
     };
     walk(tree, {.shape = shape}, [&](const Piece& piece, const Factors* factors) {
-      if (factors && serves(*factors)) return rest.field(), rest.field(), show(piece, factors, {});
+      if (factors && serves(piece, *factors)) return rest.field(), rest.field(), show(piece, factors, {});
       if (!factors && ByteReader(rest).read<Form>() == Form::zeros) return void(rest.read<Form>());
       const Tile exact{part_.reserve(piece.shape.numbers()), piece.shape, piece.shape.row_numbers()};
       decode_leaf(rest, factors, exact, piece.shape.rows);

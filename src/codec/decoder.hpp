@@ -28,7 +28,7 @@ struct Leaf {
 };
 
 // Whether a leaf's factors will do in the place of its numbers.
-using Serves = std::function<bool(const Factors&)>;
+using Serves = std::function<bool(const Piece&, const Factors&)>;
 // Is given either factors, or null and the exact numbers, row after row. They last only for the call.
 using PieceVisitor = std::function<void(const Piece&, const Factors*, std::span<const double> numbers)>;
 

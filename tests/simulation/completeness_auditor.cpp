@@ -49,7 +49,8 @@ void CompletenessAuditor::on_event(const Event& event) {
     met_zero_pivot_.insert(asked->message.epoch());
   if (const auto asked = message_in<wire::ReadParts>(event);
       asked &&
-      (asked->task() == wire::ReadParts::MULTIPLY || asked->task() == wire::ReadParts::MULTIPLY_SIGNED)) {
+      (asked->task() == wire::ReadParts::MULTIPLY || asked->task() == wire::ReadParts::MULTIPLY_SIGNED ||
+       asked->task() == wire::ReadParts::MULTIPLY_NEAR)) {
     const wire::Shared& shared = asked->shared();
     Pass& pass = latest_[{shared.epoch(), shared.stream(), event.from}];
     if (shared.pass() > pass.number) {

@@ -72,16 +72,18 @@ Status Slab::decode(const Visit& visit, Index most_rows) const {
   });
 }
 
-Status Slab::for_each_piece(const Serves& serves, const VisitPiece& visit) const {
+Status Slab::for_each_piece(const ServesIn& serves, const VisitPiece& visit) const {
   return for_each_tile(tiles_, strip_, [&](Workbench& bench, const CodedTile& tile) {
+    const Serves serves_here = std::bind_front(std::cref(serves), tile.cluster);
     std::exception_ptr thrown;  // which says nothing of the tile
-    const Status decoded = bench.decoder.for_each_piece(tile.bytes, tile.shape, serves, [&](auto&&... piece) {
-      try {
-        if (!thrown) visit(tile.cluster, piece...);
-      } catch (...) {
-        thrown = std::current_exception();
-      }
-    });
+    const Status decoded =
+        bench.decoder.for_each_piece(tile.bytes, tile.shape, serves_here, [&](auto&&... piece) {
+          try {
+            if (!thrown) visit(tile.cluster, piece...);
+          } catch (...) {
+            thrown = std::current_exception();
+          }
+        });
     if (thrown) std::rethrow_exception(thrown);
     return decoded;
   });

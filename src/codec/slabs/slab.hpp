@@ -24,6 +24,9 @@ class Slab {
   static Result<Slab> parse(const Cut& cut, Index index, std::string_view bytes);
 
   std::span<const CodedTile> tiles() const { return tiles_; }
+  void leave_out(const std::function<bool(const CodedTile&)>& is_unwanted) {
+    std::erase_if(tiles_, is_unwanted);
+  }
 
   // Shows each tile in turn, on this thread, with its rows and columns in the user's numbering. Its rows have
   // no gaps, and it lasts only for the call. After a failure, some may have been shown. With `most_rows`,
@@ -33,7 +36,8 @@ class Slab {
   // Likewise, but see Decoder::for_each_piece().
   using VisitPiece =
       std::function<void(Index cluster, const Piece&, const Factors*, std::span<const double>)>;
-  Status for_each_piece(const Serves& serves, const VisitPiece& visit) const;
+  using ServesIn = std::function<bool(Index cluster, const Piece&, const Factors&)>;
+  Status for_each_piece(const ServesIn& serves, const VisitPiece& visit) const;
 
  private:
   Slab(const Cut& cut, Index strip) : cut_(&cut), strip_(strip) {}

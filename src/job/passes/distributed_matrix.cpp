@@ -152,7 +152,7 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
   wire::ReadParts common;
   common.set_task(task);
   const bool is_product = task == wire::ReadParts::MULTIPLY || task == wire::ReadParts::MULTIPLY_SIGNED ||
-                          task == wire::ReadParts::MULTIPLY_DOUBLED;
+                          task == wire::ReadParts::MULTIPLY_DOUBLED || task == wire::ReadParts::MULTIPLY_NEAR;
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
   // A copy, since it may be replaced while it waits.
   if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene(false);
@@ -389,6 +389,7 @@ numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summ
   };
   read_parts(doubled                           ? wire::ReadParts::MULTIPLY_DOUBLED
              : summation == Summation::working ? wire::ReadParts::MULTIPLY
+             : summation == Summation::near    ? wire::ReadParts::MULTIPLY_NEAR
                                                : wire::ReadParts::MULTIPLY_SIGNED,
              by_positions(x, shape_.cols).buffer(), x.cols * bytes_per_sum<E>(summation), take);
   return products;

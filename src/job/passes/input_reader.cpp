@@ -6,6 +6,7 @@
 
 #include "core/validation.hpp"
 #include "job/passes/reading_pace.hpp"
+#include "matrix/near_products.hpp"
 #include "matrix/part_products.hpp"
 #include "matrix/part_scales.hpp"
 #include "numeric/kernels/kernels.hpp"
@@ -187,15 +188,19 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
   const Summation summation = request.task() == wire::ReadParts::MULTIPLY_DOUBLED  ? Summation::doubled
                               : request.task() == wire::ReadParts::MULTIPLY_SIGNED ? Summation::only_signed
                                                                                    : Summation::working;
-  if (x.cols > numeric::kFewColumns || request.has_company() || summation == Summation::doubled) {
+  const bool is_near = request.task() == wire::ReadParts::MULTIPLY_NEAR;
+  if (!is_near &&
+      (x.cols > numeric::kFewColumns || request.has_company() || summation == Summation::doubled)) {
     const wire::Company& company = request.company();
     validate(company.patience_s() >= 0 && company.patience_s() <= kUntilDone.count(), "patience ends");
     return scan_.multiply(rows.parts(), scaling, x, summation,
                           {company.departure(), company.size(), Seconds(company.patience_s())});
   }
   Results results;
-  rows.for_each_part(
-      [&](const matrix::Part& part) { results[part.index] = matrix::multiply<E>(rows, part, scaling, x); });
+  rows.for_each_part([&](const matrix::Part& part) {
+    results[part.index] =
+        (is_near ? matrix::multiply_nearly<E> : matrix::multiply<E>)(rows, part, scaling, x);
+  });
   return results;
 }
 

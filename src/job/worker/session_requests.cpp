@@ -119,7 +119,8 @@ class SessionRequests::Handlers {
         [this](EpochSession& session, const auto& request, const Buffer& x) {
           using Read = wire::ReadParts;
           const auto task = request.task();
-          if (task == Read::MULTIPLY || task == Read::MULTIPLY_SIGNED || task == Read::MULTIPLY_DOUBLED)
+          if (task == Read::MULTIPLY || task == Read::MULTIPLY_SIGNED || task == Read::MULTIPLY_DOUBLED ||
+              task == Read::MULTIPLY_NEAR)
             session.await_scaling();
           const Buffer results = session.input().read_parts(request, x);
           if (request.task() == wire::ReadParts::MULTIPLY && request.shared().root() != session.self())

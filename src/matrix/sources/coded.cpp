@@ -39,15 +39,24 @@ class CodedSource final : public Source {
     for_each_slab(part, scan, [&](const codec::Slab& slab) { slab.decode(show, scan.most_rows).value(); });
   }
 
-  void for_each_piece(const Part& part, const codec::Serves& serves, const PieceVisitor& visit,
+  void for_each_piece(const Part& part, const Serves& serves, const PieceVisitor& visit,
                       const TileScan& scan) const override {
     const Index first_row = shape_.start(part.index);
-    const auto show = [&](Index cluster, const codec::Piece& piece, const codec::Factors* factors,
-                          std::span<const double> numbers) {
-      visit({first_row + piece.row, piece.shape.rows, cut_->cols().start(cluster) + piece.col,
-             piece.shape.cols, piece.part, factors, numbers});
+    const auto placed = [&](Index cluster, const codec::Piece& piece, const codec::Factors* factors,
+                            std::span<const double> numbers) {
+      return Piece{first_row + piece.row,
+                   piece.shape.rows,
+                   cut_->cols().start(cluster) + piece.col,
+                   piece.shape.cols,
+                   piece.part,
+                   factors,
+                   numbers};
     };
-    for_each_slab(part, scan, [&](const codec::Slab& slab) { slab.for_each_piece(serves, show).value(); });
+    const auto ask = [&](Index cluster, const codec::Piece& piece, const codec::Factors& factors) {
+      return serves(placed(cluster, piece, &factors, {}));
+    };
+    const auto show = [&](const auto&... piece) { visit(placed(piece...)); };
+    for_each_slab(part, scan, [&](const codec::Slab& slab) { slab.for_each_piece(ask, show).value(); });
   }
 
   void read_ahead(const Part& part) const override {
@@ -97,7 +106,11 @@ class CodedSource final : public Source {
     for_each_index(std::ssize(slabs), kSlabsAtOnce, [&](Index i) {
       const Buffer bytes = get(slabs[i], part);
       advanced.wait([&] { return next == i; });
-      offload(Lane::compute, [&] { visit(codec::Slab::parse(*cut_, slabs[i].index, bytes.view()).value()); });
+      offload(Lane::compute, [&] {
+        codec::Slab slab = codec::Slab::parse(*cut_, slabs[i].index, bytes.view()).value();
+        if (scan.wants) slab.leave_out([&](const auto& tile) { return !scan.wants(tile.cluster); });
+        visit(slab);
+      });
       if (scan.between) scan.between();
       ++next, advanced.notify();
     }).value();

@@ -25,7 +25,7 @@ void Source::for_each_tile(const Part& part, const TileVisitor& visit, const Til
   });
 }
 
-void Source::for_each_piece(const Part& part, const codec::Serves&, const PieceVisitor& visit,
+void Source::for_each_piece(const Part& part, const Serves&, const PieceVisitor& visit,
                             const TileScan& scan) const {
   const auto show = [&](const Tile& tile) {
     visit({tile.first_row, tile.rows, tile.first_col, tile.cols, codec::Part::whole, nullptr, tile.numbers});

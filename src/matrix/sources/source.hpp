@@ -25,6 +25,8 @@ struct TileScan {
   Bytes most_bytes = kMaxOrder * kGiB;
   // Of a source with a cut: only these bands.
   Index first_band = 0, end_band = kMaxOrder;
+  // And only the tiles for whose clusters of columns this holds. It is called off the loop.
+  std::function<bool(Index cluster)> wants = {};
   // Is called now and then between tiles, in a fiber. No tile is shown while it waits.
   std::function<void()> between = {};
 };
@@ -36,6 +38,8 @@ struct Piece {
   const codec::Factors* factors = nullptr;  // which are near the entries; or else
   std::span<const double> numbers = {};     // the exact ones, row after row
 };
+// Whether the factors of a piece will do in the place of its numbers. It must not throw.
+using Serves = std::function<bool(const Piece&)>;
 using PieceVisitor = std::function<void(const Piece&)>;
 
 // What only a computed matrix can give. Calls wait in a fiber, and throw Failure.
@@ -70,7 +74,7 @@ class Source {
   // The same, but in pieces, which may have only some of the rows, and leave out zeros. A piece whose factors
   // serve is not decoded, which is several times quicker. Two codings of a slab have other pieces and other
   // factors. The scan must be of all rows.
-  virtual void for_each_piece(const Part& part, const codec::Serves& serves, const PieceVisitor& visit,
+  virtual void for_each_piece(const Part& part, const Serves& serves, const PieceVisitor& visit,
                               const TileScan& scan) const;
   // Whole rows. A strip's would take gigabytes, so a coded matrix has none of these three.
   virtual Buffer read(const Part& part) const;

@@ -95,7 +95,7 @@ std::vector<Measurement<E>> Gate<E>::measure(std::span<Trial<E>* const> trials, 
   const Products<E> products = system_.multiply(x, summation);
   const auto fits = [&](const auto& sum) { return sum.rows == n_ && sum.cols == x.cols; };
   require(fits(products.signed_sum) && fits(products.absolute_sum) &&
-              (summation == Summation::working || fits(products.remainder)),
+              (summation != Summation::doubled || fits(products.remainder)),
           "the products have the shape of x");
   if (wants_row_sums && row_sums_.empty())
     row_sums_.assign(products.absolute_sum.column(count), products.absolute_sum.column(count) + n_);

@@ -44,8 +44,8 @@ void round_to_low_precision(View<E> column) {
 }  // namespace
 
 template <Entry E>
-FineCopy<E> stored_as_copy(const RemoteSystem<E>& system) {
-  const auto multiply = [&system](Op op, View<const E> y) -> std::optional<Matrix<E>> {
+FineCopy<E> stored_as_copy(const RemoteSystem<E>& system, bool may_be_near) {
+  const auto multiply = [&system, may_be_near](Op op, View<const E> y) -> std::optional<Matrix<E>> {
     if (op == Op::adjoint)
       return system.multiply_adjoint ? std::optional(system.multiply_adjoint(y)) : std::nullopt;
     const Matrix<E> x(y.rows, y.cols);
@@ -55,7 +55,8 @@ FineCopy<E> stored_as_copy(const RemoteSystem<E>& system) {
           x(j, k) = E(widened(y(j, k)) * wide_power_of_two(system.scaling.col_exponents[j]));
       }
     });
-    return system.multiply(x, Summation::only_signed).signed_sum;
+    const bool is_near = may_be_near && system.has_near_products;
+    return system.multiply(x, is_near ? Summation::near : Summation::only_signed).signed_sum;
   };
   return {multiply, kAccuracyWithoutCopy};
 }
@@ -455,7 +456,7 @@ RemoteSystem<E> Corrector<E>::sharpened() {
 
 #define INSTANTIATE(E)         \
   template class Corrector<E>; \
-  template FineCopy<E> stored_as_copy(const RemoteSystem<E>&);
+  template FineCopy<E> stored_as_copy(const RemoteSystem<E>&, bool);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

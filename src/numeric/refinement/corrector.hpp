@@ -10,7 +10,7 @@ namespace farsolve::numeric {
 // The stored matrix in the place of a copy. Each step of that patient iteration then costs a pass. The system
 // must outlive it.
 template <Entry E>
-FineCopy<E> stored_as_copy(const RemoteSystem<E>& system);
+FineCopy<E> stored_as_copy(const RemoteSystem<E>& system, bool may_be_near = true);
 
 // Turns residuals into corrections, δ ≈ S⁻¹·r. That is one solve through the factors. With a fine copy it is
 // an iteration on the copy, which they precondition. Nothing that it gives is trusted.

@@ -28,6 +28,8 @@ constexpr double kFaintRow = 1e-3;
 // Of a correction's largest entry.
 constexpr double kNoiseInCorrection = 1e-4;
 constexpr double kZerosAreRight = 1e-11;
+// Of an exact pass, over a near one with the same iterate. Their rounding differs, and so do their terms.
+constexpr double kMostSurprise = 1.5;
 
 // The steps over which progress is judged. GCR stands still while it finds the few directions in which
 // the factors are far off, and the larger n is, the more steps a new factorisation is worth.
@@ -95,9 +97,79 @@ template <Entry E>
 void Refinement<E>::refine(const Tools<E>& tools, std::span<Refinement> batch, Index most_steps) {
   for (Index steps = 0; steps < most_steps; ++steps) {
     const std::vector<Refinement*> active = still_active(tools, batch);
-    if (active.empty()) return;
-    step(tools, batch, active);
+    if (active.empty() && std::ranges::none_of(batch, &Refinement::awaits_exact_pass)) return;
+    active.empty() ? void(measure(tools, batch, {}, Summation::working)) : step(tools, batch, active);
   }
+}
+
+// An exact pass also takes all that wait for one.
+template <Entry E>
+std::vector<Measurement<E>> Refinement<E>::measure(const Tools<E>& tools, std::span<Refinement> batch,
+                                                   std::vector<Trial<E>*> trials, Summation summation) {
+  const std::size_t asked = trials.size();
+  std::vector<Refinement*> waiting;
+  for (Refinement& each : batch) {
+    if (summation == Summation::working && each.awaits_exact_pass())
+      waiting.push_back(&each), trials.push_back(&each.trial_);
+  }
+  std::vector<Measurement<E>> measurements = tools.gate.measure(trials, summation);
+  if (waiting.empty()) return measurements;
+  tools.system.compute([&] {
+    for (std::size_t k = 0; k < waiting.size(); ++k)
+      waiting[k]->confirm(std::move(measurements[asked + k]), tools);
+  });
+  measurements.resize(asked);
+  return measurements;
+}
+
+// Once one right-hand side has gone on after an exact pass, or all are about to end: if this step gains as
+// much as the last, and a check on its way gains some more.
+template <Entry E>
+bool Refinement<E>::is_time_for_exact_pass(std::span<Refinement* const> active, double further_gain) {
+  bool any = false, all = true;
+  for (const Refinement* one : active) {
+    if (!one->is_rhs()) continue;
+    const std::vector<RefinementStep>& steps = one->steps_;
+    if (!steps.empty() && !one->best_is_near_) return true;
+    const double last = steps.empty() ? 1 : steps.back().errors.unguarded,
+                 before = steps.size() < 2 ? 1 : steps.end()[-2].errors.unguarded;
+    any = true, all &= last * last * further_gain <= one->goal_.target * before;
+  }
+  return any && all;
+}
+
+// If its first exact step, which was to be the last, has gained next to nothing.
+template <Entry E>
+bool Refinement<E>::was_misled(const Errors& exactly) const {
+  return is_rhs() && best_is_near_ && !(exactly.unguarded <= goal_.tolerable) &&
+         !(exactly.unguarded <= best().errors.unguarded / 2);
+}
+
+template <Entry E>
+void Refinement<E>::confirm(Measurement<E> measurement, const Tools<E>& tools) {
+  const Errors &exactly = measurement.errors, &nearly = best().errors;
+  const bool is_as_good =
+      is_acceptable(exactly, tools.gate)
+          ? exactly.unguarded <= std::max(goal_.target, kMostSurprise * nearly.unguarded)
+          : !is_acceptable(nearly, tools.gate) &&
+                std::abs(std::log(exactly.residual / nearly.residual)) <= std::log(kMostSurprise);
+  if (is_as_good) {
+    steps_[best_].errors = exactly, best_is_near_ = false;
+    best_terms_.assign(measurement.terms.begin(), measurement.terms.end());
+  } else {
+    begin_again(std::move(measurement), tools);
+  }
+}
+
+// What near products have taught it is void if they have misled it.
+template <Entry E>
+void Refinement<E>::begin_again(Measurement<E> measurement, const Tools<E>& tools) {
+  probe("numeric.went_on_after_near_products");
+  *this = Refinement(std::move(trial_), goal_);
+  correction_.resize(residual_.size());
+  record(measurement, tools, Summation::working);
+  if (tools.system.fine) note_terms(measurement);
+  accelerate(std::move(measurement), 0);
 }
 
 template <Entry E>
@@ -144,14 +216,22 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
       trials.push_back(&active[k]->trial_);
     }
   });
-  std::vector<Measurement<E>> measurements = gate.measure(trials);  // r = c − S·y
+  const Summation summation =
+      system.has_near_products && !is_time_for_exact_pass(active, fine ? check_at.value_or(1) : 1)
+          ? Summation::near
+          : Summation::working;
+  std::vector<Measurement<E>> measurements = measure(tools, batch, trials, summation);  // r = c − S·y
   system.compute([&] {
     const Index depth =
         system.low_precision() ? corrector.spare_bytes() / (2 * residuals.buffer().size()) : 0;
     const bool paced = std::ranges::any_of(active, &Refinement::is_homogeneous);
     for (Index k = 0; k < residuals.cols; ++k) {
       Refinement& one = *active[k];
-      one.record(measurements[k], tools);
+      if (summation == Summation::working && one.was_misled(measurements[k].errors)) {
+        one.begin_again(std::move(measurements[k]), tools);
+        continue;
+      }
+      one.record(measurements[k], tools, summation);
       const Index patience = paced && !one.is_homogeneous() ? kMaxSteps : patience_for(system);
       // Where the condition is huge, rounding leaves a side column more residual than its goal allows.
       const bool is_at_floor = system.is_tight() && !one.is_rhs() && !one.is_homogeneous() &&
@@ -334,7 +414,7 @@ bool Refinement<E>::go_on_without_directions() {
 }
 
 template <Entry E>
-void Refinement<E>::record(const Measurement<E>& measurement, const Tools<E>& tools) {
+void Refinement<E>::record(const Measurement<E>& measurement, const Tools<E>& tools, Summation summation) {
   const Gate<E>& gate = tools.gate;
   // Among iterates that need the gate's guard, the guarded error decides. Among those that do not
   // vanish although c does, the nearest to a null vector is best.
@@ -348,8 +428,9 @@ void Refinement<E>::record(const Measurement<E>& measurement, const Tools<E>& to
     return std::pair(tools.system.low_precision() && !is_acceptable(errors, gate), rank(errors));
   };
   steps_.push_back({measurement.errors, norm1(correction_), norm1(trial_.y)});
-  if (steps_.size() == 1 || order(measurement.errors) < order(best().errors)) {
-    best_ = steps_.size() - 1;
+  const bool is_near = summation == Summation::near, is_first_exact = is_rhs() && best_is_near_ && !is_near;
+  if (steps_.size() == 1 || is_first_exact || order(measurement.errors) < order(best().errors)) {
+    best_ = steps_.size() - 1, best_is_near_ = is_near;
     best_y_ = trial_.y;
     if (is_rhs()) best_terms_.assign(measurement.terms.begin(), measurement.terms.end());
   }

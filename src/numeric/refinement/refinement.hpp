@@ -43,6 +43,9 @@ struct Tools {
 // earlier ones with the least residual. That is GCR, the equal of GMRES and of Anderson mixing. It costs no
 // further solve or product, and every step measures the true residual of an iterate, so none is spent on
 // checking.
+//
+// Where the system has near products, they measure every step that is not likely to be the last. A right-hand
+// side that stops on such a step is measured once more, exactly, and goes on if that shows it worse.
 template <Entry E>
 class Refinement {
  public:
@@ -56,6 +59,7 @@ class Refinement {
 
   // The iterate that measured best, once it has stopped.
   Trial<E>& trial() { return trial_; }
+  bool is_measured_exactly() const { return !steps_.empty() && !best_is_near_; }
   const RefinementStep& best() const { return steps_.at(best_); }
   std::span<const float> terms() const { return best_terms_; }  // |S||y|, of a right-hand side
   const std::vector<RefinementStep>& steps() const { return steps_; }
@@ -77,6 +81,14 @@ class Refinement {
   static void step(const Tools<E>& tools, std::span<Refinement> batch, std::span<Refinement* const> active);
   static std::vector<Refinement*> still_active(const Tools<E>& tools, std::span<Refinement> batch);
 
+  static std::vector<Measurement<E>> measure(const Tools<E>& tools, std::span<Refinement> batch,
+                                             std::vector<Trial<E>*> trials, Summation summation);
+  static bool is_time_for_exact_pass(std::span<Refinement* const> active, double further_gain);
+
+  bool awaits_exact_pass() const { return stopped_ && is_rhs() && best_is_near_; }
+  bool was_misled(const Errors& exactly) const;
+  void begin_again(Measurement<E> measurement, const Tools<E>& tools);
+  void confirm(Measurement<E> measurement, const Tools<E>& tools);
   bool is_rhs() const { return goal_.measure == &Errors::unguarded; }
   bool is_homogeneous() const { return goal_.measure == &Errors::size; }
   bool is_acceptable(const Errors& errors, const Gate<E>& gate) const;
@@ -91,7 +103,7 @@ class Refinement {
   bool has_arrived(const Gate<E>& gate) const;
   bool go_on_without_zeros(const Gate<E>& gate);
   bool go_on_without_directions();
-  void record(const Measurement<E>& measurement, const Tools<E>& tools);
+  void record(const Measurement<E>& measurement, const Tools<E>& tools, Summation summation);
   void accelerate(Measurement<E> measurement, Index depth);
   bool about_to_arrive() const;
   void set_noise_aside(const std::vector<float>& row_errors);
@@ -111,6 +123,7 @@ class Refinement {
   std::vector<Vector<E>> deflated_;  // orthonormal
   std::vector<RefinementStep> steps_;
   std::size_t best_ = 0;
+  bool best_is_near_ = false;
   Vector<E> best_y_;
   std::vector<float> best_terms_;
   Index plain_from_ = 0;  // the first step after directions were given up, if they were

@@ -64,6 +64,7 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& sca
                                const Multiply<E>& multiply_adjoint) {
   RemoteSystem<E> adjoint = system;
   adjoint.scaling = scaling;
+  adjoint.has_near_products = false;
   adjoint.rescaled = system.scaling.col_exponents != scaling.row_exponents ||
                      system.scaling.row_exponents != scaling.col_exponents;
   const auto &rows = system.scaling.row_exponents, &cols = system.scaling.col_exponents;
@@ -103,8 +104,8 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& sca
   // Tᴴ·y = (C'/R)·S·(R'/C)·y
   adjoint.multiply_adjoint = [system, before = quotients(scaling.row_exponents, cols),
                               after = quotients(scaling.col_exponents, rows)](View<const E> y) {
-    return *rescaled<E>(system, std::bind_front(stored_as_copy(system).multiply, Op::plain), before, after,
-                        y);
+    return *rescaled<E>(system, std::bind_front(stored_as_copy(system, false).multiply, Op::plain), before,
+                        after, y);
   };
   return adjoint;
 }

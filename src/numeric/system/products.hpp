@@ -6,8 +6,10 @@
 namespace farsolve::numeric {
 
 // With `doubled`, a signed sum has twice the digits of FP64, and takes several times as long. With
-// `only_signed`, the absolute sums may be anything.
-enum class Summation { working, doubled, only_signed };
+// `only_signed`, the absolute sums may be anything. `near` is not from the exact entries, but from the
+// factors of a coded matrix: its signed sums are usually as good as working ones, and its absolute sums are
+// guesses.
+enum class Summation { working, doubled, only_signed, near };
 
 // Some rows of R·A·X and of R·|A|·|X|, with R the scaling's, which keeps them in range.
 template <Entry E>
@@ -16,6 +18,13 @@ struct Products {
   Matrix<double> absolute_sum;
   Matrix<E> remainder = {};  // what signed_sum lacks. It has no columns unless the summation is doubled.
 
+  // A copy of some.
+  Products columns(Index first, Index count) const {
+    const auto of = [&]<class T>(const Matrix<T>& all) {
+      return Matrix<T>::copy_of(all.clipped(0, first, all.rows, count));
+    };
+    return {of(signed_sum), of(absolute_sum), of(remainder)};
+  }
   static Products zeros(Index rows, Index cols, Summation summation) {
     return {Matrix<E>::zeros(rows, cols), Matrix<double>::zeros(rows, cols),
             Matrix<E>::zeros(rows, summation == Summation::doubled ? cols : 0)};

@@ -88,6 +88,8 @@ struct RemoteSystem {
   bool may_give_way = false;
   // Sᴴ·Y from the stored input. Rough factors need it to estimate a softness of which they know nothing.
   std::function<Matrix<E>(View<const E> y)> multiply_adjoint = {};
+  // `multiply` is several times quicker with Summation::near.
+  bool has_near_products = false;
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   Index rhs_of(Index column) const { return first_rhs + column / columns_per_rhs; }

@@ -12,6 +12,7 @@
 #include "numeric/refinement/refinement.hpp"
 #include "numeric/verdict/digits_needed.hpp"
 #include "numeric/verdict/forward_error.hpp"
+#include "numeric/verdict/near_passes.hpp"
 #include "numeric/verdict/noise_lines.hpp"
 #include "numeric/verdict/null_vector.hpp"
 #include "numeric/verdict/rough_factors.hpp"
@@ -67,8 +68,8 @@ template <Entry E>
 class Search {
  public:
   // The first pass fills the `look`, and may make the system's entry errors coarser.
-  Search(const RemoteSystem<E>& system, const Look<E>& look, View<const E> b)
-      : system_(system), look_(look), gate_(system), b_(b) {}
+  Search(const RemoteSystem<E>& system, const Look<E>& look, NearPasses<E>& near, View<const E> b)
+      : system_(system), look_(look), near_(near), gate_(system), b_(b) {}
 
   Answer<E> run() {
     system_.compute([&] { list_loads(); });
@@ -173,6 +174,7 @@ class Search {
   }
 
   void refine_and_judge_by_rough_factors(std::vector<Refinement<E>>& batch) {
+    near_.call_witness();
     const RoughFindings findings = refine_with_rough_factors(tools_, batch);
     inverse_ = findings.inverse, null_vector_ = findings.null_vector;
     const double condition = answer_.condition_estimate = system_.scaling.norm1 * inverse_.scaled;
@@ -343,6 +345,7 @@ class Search {
   }
 
   void judge_rhs(Index column, const Refinement<E>& rhs) {
+    require(rhs.is_measured_exactly(), "the gate has seen every exact entry");
     const Errors& errors = rhs.best().errors;
     const bool best_possible = sound_ && !system_.low_precision();
     if (gate_.backward_stable(errors) && (best_possible || rhs.acceptable(gate_))) return;
@@ -504,6 +507,7 @@ class Search {
 
   const RemoteSystem<E>& system_;
   const Look<E>& look_;
+  NearPasses<E>& near_;
   const Gate<E> gate_;
   View<const E> b_;
   Corrector<E> corrector_{
@@ -537,10 +541,23 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   Index passes = 0;
   RemoteSystem<E> counted = system;
   Look<E> look(counted);
+  counted.has_near_products &= max_abs<E>(b) > 0;  // only a right-hand side brings an exact pass
+  NearPasses<E> near(counted, std::bind_front(&Look<E>::multiply, &look));
   std::optional<Search<E>> search;
   counted.multiply = [&](View<const E> x, Summation summation) {
     if (system.before_pass) system.before_pass([&] { return search->iterates(); });
-    return ++passes, look.multiply(x, summation);
+    return ++passes, near.multiply(x, summation);
+  };
+  const auto search_and_make_sure = [&] {
+    const Answer<E> answer = search.emplace(counted, look, near, b).run();
+    if (near.await_exact_pass()) counted.multiply({nullptr, b.rows, 0, b.rows}, Summation::working);
+    const bool is_solved = answer.verdict == Verdict::solved;
+    if (!near.were_relied_on() || (answer.verdict != Verdict::singular &&
+                                   near.are_borne_out(is_solved ? answer.condition_estimate : kInfinity)))
+      return answer;
+    probe("numeric.searched_again_by_exact_passes");
+    near.forget();
+    return search.emplace(counted, look, near, b).run();
   };
   if (system.multiply_adjoint)
     counted.multiply_adjoint = [&](View<const E> y) { return ++passes, system.multiply_adjoint(y); };
@@ -548,7 +565,7 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   // factors know nothing.
   if (system.ties && system.ties->magnification >= kTightTies && !system.fine)
     counted.fine = stored_as_copy(counted);
-  Answer<E> answer = search.emplace(counted, look, b).run();
+  Answer<E> answer = search_and_make_sure();
   const bool deserves_patience =
       system.rough && !counted.fine && (system.ties || system.n() >= kWorthPatience);
   // Tight factors take far fewer passes over a soft motion that has been proven, or over ties that outdo the
@@ -561,7 +578,7 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
              (copy_may_be_to_blame(answer) || (is_soft && system.is_tight()))) {
     if (system.fine) probe("numeric.searched_again_without_the_copy");
     counted.fine = system.ties || deserves_patience ? std::optional(stored_as_copy(counted)) : std::nullopt;
-    answer = search.emplace(counted, look, b).run();
+    answer = search_and_make_sure();
   }
   answer.passes = passes;
   return answer;

@@ -5,11 +5,6 @@ namespace {
 
 constexpr Index kMostEntries = 1 << 19, kFewestColumns = 8;
 
-template <class T>
-Matrix<T> columns_of(const Matrix<T>& all, Index first, Index count) {
-  return Matrix<T>::copy_of(all.col_range(first, first + count));
-}
-
 }  // namespace
 
 std::vector<Index> spread_columns(Index n, Index count) {
@@ -57,12 +52,12 @@ Products<E> Look<E>::multiply(View<const E> x, Summation summation) {
   const Products<E> products = multiply_(wider, summation);
   system_.compute([&] { take(products, x.cols, count); });
   if (count > 0) count_in(rounding_.of_all);
-  return {columns_of(products.signed_sum, 0, x.cols), columns_of(products.absolute_sum, 0, x.cols)};
+  return products.columns(0, x.cols);
 }
 
 template <Entry E>
 void Look<E>::take(const Products<E>& products, Index first, Index count) {
-  sums_ = {columns_of(products.signed_sum, first, 1), columns_of(products.absolute_sum, first, 1)};
+  sums_ = products.columns(first, 1);
   if (count == 0) return;
   const Matrix<E> entries =
       unscaled_columns<E>(system_.scaling, products.signed_sum.col_range(first + 1, first + 1 + count));

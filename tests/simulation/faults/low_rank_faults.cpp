@@ -46,7 +46,8 @@ void Faults::follow_team(const Event& event) {
   const auto reading = message_in<wire::ReadParts>(event);
   if (reading &&
       (reading->task() == wire::ReadParts::MULTIPLY || reading->task() == wire::ReadParts::MULTIPLY_SIGNED ||
-       reading->task() == wire::ReadParts::MULTIPLY_ADJOINT))
+       reading->task() == wire::ReadParts::MULTIPLY_ADJOINT ||
+       reading->task() == wire::ReadParts::MULTIPLY_NEAR))
     cluster_.announce({Event::kind_of(Event::kProduct), event.to, event.to});
 }
 

@@ -122,7 +122,7 @@ TEST(CodecFormat, PiecesAreExactOrWithinTheErrorThatTheyState) {
         }
       }
     };
-    const auto serves = [](const Factors& factors) { return factors.log_error <= -10; };
+    const auto serves = [](const Piece&, const Factors& factors) { return factors.log_error <= -10; };
     decoder.for_each_piece(encoder.encode(tile.tile()), tile.shape(), serves, check).value();
     ASSERT_TRUE(is_all_zeros(left.tile())) << trial;
   }

@@ -24,8 +24,7 @@ std::optional<T> some_columns(const std::optional<T>& all, Index first, Index co
 
 template <numeric::Entry E>
 numeric::Products<E> some_columns(const numeric::Products<E>& all, Index first, Index count) {
-  return {some_columns(all.signed_sum, first, count), some_columns(all.absolute_sum, first, count),
-          some_columns(all.remainder, first, count)};
+  return all.columns(first, count);
 }
 
 // One kind of call.
