@@ -1,11 +1,8 @@
 #include "matrix/survey.hpp"
 
-#include <ranges>
-
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "matrix/part_scales.hpp"
-#include "matrix/sources/coded.hpp"
 
 namespace farsolve::matrix {
 namespace {
@@ -15,11 +12,6 @@ constexpr Index kMostColumns = 1'500'000;
 constexpr std::size_t kMostSurveys = 64;
 
 }  // namespace
-
-void SlabSurvey::add(codec::ConstTile tile) {
-  if (!magnitudes_) magnitudes_.emplace(tile.shape.rows);
-  magnitudes_->add<double>({tile.data, tile.shape.rows, tile.shape.row_numbers()});
-}
 
 std::shared_ptr<Surveys::Survey> Surveys::find(const std::string& bucket) {
   const auto found =
@@ -55,49 +47,19 @@ void Surveys::note(const Shape& shape, Index part, const Digest& digest, const B
   survey->parts[part] = digest;
 }
 
-void Surveys::note(store::Store& store, const std::shared_ptr<const codec::Cut>& cut,
-                   const store::BlockId& block, const SlabSurvey& slab) {
-  require(slab.magnitudes_.has_value(), "a slab has tiles");
-  std::shared_ptr<Survey> survey = find(block.bucket);
-  if (!survey || survey->cut != cut) {
-    const Shape shape(block.bucket, *cut);
-    if (!survey || survey->shape != shape) survey = begin(shape);
-    survey->cut = cut;
-  }
-  const Index strip = cut->strip_of(block.index);
-  if (survey->parts.contains(strip)) return;
-  Unfinished& unfinished =
-      survey->unfinished.try_emplace(strip, Unfinished{numeric::RowMagnitudes(survey->shape.rows_in(strip))})
-          .first->second;
-  // Of two versions of a slab the first counts, and its mark shows whether the matrix has that one.
-  if (!unfinished.slabs.emplace(block.index, Part{block.index, block.digest}).second) return;
-  unfinished.magnitudes.add(*slab.magnitudes_);
-  if (std::ssize(unfinished.slabs) < cut->bands()) return;
-  if (!finishing_) finishing_.emplace(this_runtime());
-  finishing_->spawn([&store, survey, cut, strip] {
-    const auto turn = survey->turn.acquire();
-    const Unfinished whole = std::move(survey->unfinished.extract(strip).mapped());
-    std::vector<Part> slabs;
-    std::ranges::copy(std::views::values(whole.slabs), std::back_inserter(slabs));
-    const Part part = part_of(strip, slabs);
-    std::ignore = capture([&] {
-      if (survey->parts.contains(strip)) return;
-      const Rows rows(coded_source(store, survey->shape, cut, 0), {}, 1);
-      Equilibrator(rows, survey->found).add(part, {.magnitudes = &whole.magnitudes});
-      survey->parts[strip] = part.digest;
-      survey->magnitudes[strip] = std::make_shared<const numeric::RowMagnitudes>(whole.magnitudes);
-    });
+numeric::Equilibrations Surveys::equilibrate_strips(const Rows& rows) {
+  std::map<Index, Buffer> scales;
+  rows.for_each_part(
+      [&](const Part& strip) { scales.emplace(strip.index, strips_.of(rows, strip)->scales); });
+  numeric::Equilibrations all(rows.shape().n);
+  offload(Lane::compute, [&] {
+    for (const auto& [strip, one] : scales) all.add(numeric::Equilibrations::decode(rows.shape().n, one));
   });
-}
-
-std::shared_ptr<const numeric::RowMagnitudes> Surveys::magnitudes_of(const Shape& shape, const Part& strip) {
-  const auto survey = find(shape.bucket);
-  const bool is_known = survey && survey->magnitudes.contains(strip.index) && survey->shape == shape &&
-                        mark_of(survey->parts.at(strip.index)) == mark_of(strip.digest);
-  return is_known ? survey->magnitudes.at(strip.index) : nullptr;
+  return all;
 }
 
 numeric::Equilibrations Surveys::equilibrate(const Rows& rows, const std::map<Index, PartMark>& marks) {
+  if (rows.source().cut()) return equilibrate_strips(rows);
   const Shape& shape = rows.shape();
   std::optional<numeric::Equilibrations> found;
   std::map<Index, Digest> noted;
@@ -122,10 +84,7 @@ numeric::Equilibrations Surveys::equilibrate(const Rows& rows, const std::map<In
 
   Equilibrator equilibrator(rows, *found);
   rows.others(differing).for_each_part([&](const Part& part) {
-    if (shape.is_coded()) probe("survey.decoded_strip");
-    const auto known = magnitudes_of(shape, part);
-    equilibrator.add(part,
-                     {noted.contains(part.index) ? numeric::Count::out : numeric::Count::in, known.get()});
+    equilibrator.add(part, {noted.contains(part.index) ? numeric::Count::out : numeric::Count::in});
   });
   return std::move(*found);
 }

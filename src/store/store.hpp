@@ -122,6 +122,8 @@ class Store {
   // that nobody needs any more. Evictions do not count. It must not wait. There is room for one.
   using DropListener = std::function<void(const std::string& bucket)>;
   [[nodiscard]] std::shared_ptr<void> on_drop(DropListener listener);
+  // Likewise of each whole copy that has been written to this disk.
+  [[nodiscard]] std::shared_ptr<void> on_whole_copy(std::function<void(const BlockId&)> listener);
   // For as long as the result lives, this worker slows down its scrubbing, and its repair of the blocks that
   // still have over half of their protection.
   std::shared_ptr<void> make_way();

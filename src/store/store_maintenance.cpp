@@ -50,6 +50,10 @@ std::shared_ptr<void> Store::on_drop(DropListener listener) {
   return kept;
 }
 
+std::shared_ptr<void> Store::on_whole_copy(std::function<void(const BlockId&)> listener) {
+  return parts_->local_store.on_whole_copy(std::move(listener));
+}
+
 std::shared_ptr<void> Store::make_way() { return parts_->pace.make_way(); }
 
 void Store::reconsider(const std::string& bucket) {

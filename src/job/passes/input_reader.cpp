@@ -6,11 +6,12 @@
 
 #include "core/validation.hpp"
 #include "job/passes/reading_pace.hpp"
+#include "matrix/largest_entries.hpp"
 #include "matrix/near_products.hpp"
 #include "matrix/part_products.hpp"
 #include "matrix/part_scales.hpp"
+#include "matrix/survey.hpp"
 #include "numeric/kernels/kernels.hpp"
-#include "numeric/low_rank/ordering/neighbours.hpp"
 #include "numeric/low_rank/panel.hpp"
 #include "numeric/system/adjoint_products.hpp"
 #include "numeric/transposed_scaling.hpp"
@@ -206,22 +207,12 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
 
 template <numeric::Entry E>
 InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing) {
-  using namespace numeric::low_rank;
-  const numeric::Scaling balancing = stored_scaling(encoded_balancing.view());
-  const NeighbourSearch search(balancing);
-  const std::vector<Index> columns = rows.shape().cols.members();
+  const matrix::LargestEntries largest(rows, stored_scaling(encoded_balancing.view()));
   Results results;
   ReadingPace pace;
   rows.for_each_part([&](const matrix::Part& part) {
-    const Bytes each = Neighbours::record_size(numeric::kRealsIn<E>);
-    const Buffer found = results[part.index] = Buffer::allocate(rows.shape().rows_in(part.index) * each);
-    rows.sweep(part, [&](const Tile& tile) {
-      const Index first = tile.first_row - rows.shape().start(part.index);
-      const auto records = found.as<std::byte>().subspan(first * each, tile.rows * each);
-      if (tile.first_col == 0) std::ranges::fill(records, std::byte{});
-      search.extend(tile.first_row, tile.first_col, std::span(columns).subspan(tile.first_col, tile.cols),
-                    entries_of<E>(tile), records);
-    });
+    const auto survey = services_.surveys.strips().known(rows.shape(), part);
+    results.emplace(part.index, largest.of<E>(part, survey.get()));
     pace.note(rows.shape().rows_in(part.index) * rows.shape().row_size());
     // A worker has few strips, and they end together.
     if (rows.parts().size() >= rows_.parts().size() && !rows.shape().is_coded())

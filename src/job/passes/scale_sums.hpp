@@ -6,7 +6,7 @@
 
 // Adding up what each worker knows of A's scales, at ten bytes a column. The columns are cut into slices, and
 // one worker adds up each. So nobody takes in much, and no worker's share waits behind another that is
-// paused.
+// paused. A *share* is some parts, for which one worker answers, or any of those that have surveyed them.
 namespace farsolve::job {
 
 // The coordinator's side. `deal` has the parts that each worker answers for, and `pass` is higher than
@@ -25,13 +25,20 @@ class ScaleSums {
   Buffer serve(const wire::GetScales& request);
 
  private:
+  struct Share {
+    wire::FindScales request;
+    std::vector<Buffer> slices = {};  // once they are found
+    Semaphore turn{1};
+  };
+
+  void make_slices(Share& share);
   Buffer add_up(const wire::GetScales& request);
 
   Peers& peers_;
   const matrix::Rows& rows_;
   matrix::Surveys& surveys_;
   Index pass_ = 0;
-  std::vector<Buffer> slices_;  // of that pass
+  std::map<Index, std::shared_ptr<Share>> shares_;  // of that pass
   Signal found_;
 };
 

@@ -67,7 +67,7 @@ class SessionRequests::Handlers {
   }
   static std::string span_name(const wire::FindScales&) { return "equilibration"; }
   static std::string span_name(const wire::GetScales& request) {
-    return request.workers().empty() ? "" : "add up scales";
+    return request.shares().empty() ? "" : "add up scales";
   }
   static std::string span_name(const wire::SurveyModel&) { return "find neighbours"; }
   static std::string span_name(const wire::SumPatches&) { return "add up patches"; }

@@ -12,18 +12,20 @@ constexpr std::size_t kMostAtOnce = 8;
 
 }  // namespace
 
-CutRelay::CutRelay(Runtime& runtime, Rpc& rpc, const Directory& directory, store::Store& store)
+CutRelay::CutRelay(Runtime& runtime, Rpc& rpc, const Directory& directory, store::Store& store,
+                   matrix::StripSurveys& surveys)
     : rpc_(rpc),
       directory_(directory),
       store_(store),
+      surveys_(surveys),
       scope_(runtime),
       listener_(rpc.listen<pb::CutNews>(
           [this](const Address&, const pb::CutNews& news, Buffer cut) { hear(news, cut); })) {}
 
-void CutRelay::announce(const Buffer& cut, Index n, Dtype dtype) {
+void CutRelay::announce(const Buffer& cut, Index n, Dtype dtype, const std::string& bucket) {
   if (n < kLeastOrder) return;
   pb::CutNews news;
-  news.set_n(n), news.set_dtype(dtype);
+  news.set_n(n), news.set_dtype(dtype), news.set_bucket(bucket);
   std::map<std::string, std::vector<std::string>> sites;
   for (const Member& worker : directory_.workers()) {
     if (worker.live && worker.name != directory_.self().name) sites[worker.site].push_back(worker.name);
@@ -38,8 +40,9 @@ void CutRelay::hear(const pb::CutNews& news, const Buffer& cut) {
   if (std::size_t(scope_.size()) >= kMostAtOnce ||
       (news.dtype() != pb::FLOAT64 && news.dtype() != pb::COMPLEX128))
     return;
-  scope_.spawn([this, cut, n = news.n(), dtype = news.dtype()] {
-    std::ignore = capture([&] { matrix::learn_cut(store_, cut, n, dtype); });
+  scope_.spawn([this, cut, n = news.n(), dtype = news.dtype(), bucket = news.bucket()] {
+    std::ignore =
+        capture([&] { surveys_.watch(store_, bucket, matrix::learn_cut(store_, cut, n, dtype).cut); });
   });
 }
 

@@ -4,19 +4,20 @@
 #include "core/directory.hpp"
 #include "core/runtime/rpc.hpp"
 #include "farsolve/assembly.pb.h"
-#include "store/store.hpp"
+#include "matrix/strip_surveys.hpp"
 
 namespace farsolve::node {
 
 // Passes a new cut from worker to worker. Otherwise all of them would fetch its megabyte from its two
 // holders, with their first slabs. It crosses to each site once. A worker that misses it reads it from the
-// store.
+// store. With it, a worker knows the strips of which it gets only second copies, and surveys them too.
 class CutRelay {
  public:
-  CutRelay(Runtime& runtime, Rpc& rpc, const Directory& directory, store::Store& store);
+  CutRelay(Runtime& runtime, Rpc& rpc, const Directory& directory, store::Store& store,
+           matrix::StripSurveys& surveys);
 
   // Never waits.
-  void announce(const Buffer& cut, Index n, Dtype dtype);
+  void announce(const Buffer& cut, Index n, Dtype dtype, const std::string& bucket);
 
  private:
   void hear(const pb::CutNews& news, const Buffer& cut);
@@ -25,6 +26,7 @@ class CutRelay {
   Rpc& rpc_;
   const Directory& directory_;
   store::Store& store_;
+  matrix::StripSurveys& surveys_;
   Scope scope_;
   const Rpc::Registration listener_;
 };

@@ -99,9 +99,11 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
       to = {update_if_open(of.job_id, number, [&](pb::Job& job) { change_upload(job, number, name_first); }),
             number};
       if (!to.listed.has_coding()) throw Failure(begun_again(of.job_id));
-      if (to.listed.coding().cut_sha256() == digest) cut_relay_.announce(bytes, parts.n, parts.dtype);
+      if (to.listed.coding().cut_sha256() == digest)
+        cut_relay_.announce(bytes, parts.n, parts.dtype, to.bucket("matrix"));
     }
     const auto in_force = to.listed.coding().cut_sha256() == digest ? learned->cut : cut_in(to);
+    surveys_.strips().watch(store_, to.bucket("matrix"), in_force);
     CutPlan plan{to.listed.coding().cut_sha256(), takers(members_),
                  homes_of_strips(members_, to.bucket("matrix"), *in_force, settings_)};
     if (has_one_copy(to.job, to.listed))
@@ -214,9 +216,10 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     const auto see = [&](auto, auto, codec::ConstTile tile) { is_at_home ? survey.add(tile) : void(); };
     if (slab_check_.check(cut, slab.index, slab.bytes, stated.value(), see).looks_rounded) note_rounding(to);
     slab.digest = matrix::StoredPart::slab(sum, slab.bytes.size(), slab.digest).block;
+    surveys_.strips().watch(store_, bucket, cut);
+    if (is_at_home) surveys_.strips().note({bucket, slab.index, slab.digest}, std::move(survey));
     const store::Redundancy redundancy = store_part(to, slab, "matrix", Home::of(home, home_site));
     probe("node.slab_stored");
-    if (is_at_home) surveys_.note(store_, cut, {bucket, slab.index, slab.digest}, survey);
     if (is_at_home && redundancy != store::Redundancy::full)
       warmer_.note_part({bucket, slab.index, slab.digest}, matrix_size / std::ssize(workers));
     meter_.note_part(slab.job_id, cut->raw_size(slab.index));

@@ -129,6 +129,13 @@ Status LocalStore::write(const LoadedPiece& loaded, Terms terms) {
   return enqueue(loaded, terms);
 }
 
+std::shared_ptr<void> LocalStore::on_whole_copy(CopyListener listener) {
+  require(copy_listener_.expired(), "the store has one listener");
+  const auto kept = std::make_shared<CopyListener>(std::move(listener));
+  copy_listener_ = kept;
+  return kept;
+}
+
 Status LocalStore::enqueue(const LoadedPiece& loaded, Terms terms) {
   const Piece& piece = loaded.piece;
   const std::string& name = piece.block.bucket;
@@ -190,6 +197,8 @@ void LocalStore::run(const std::string& bucket, Appender& appender) {
     for (const auto& write : group) {
       write->outcome = outcome;
       queued_ -= size_on_disk(write->loaded.piece.label);
+      const auto listener = copy_listener_.lock();
+      if (listener && outcome && write->loaded.piece.shape.whole()) (*listener)(write->loaded.piece.block);
     }
     written_.notify();
   }

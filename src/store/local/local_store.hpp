@@ -47,6 +47,9 @@ class LocalStore {
 
   // Returns once the piece is fsynced. Writes that arrive together share one fsync.
   Status write(const LoadedPiece& loaded, Terms terms = {});
+  // See Store::on_whole_copy().
+  using CopyListener = std::function<void(const BlockId&)>;
+  std::shared_ptr<void> on_whole_copy(CopyListener listener);
   // Checks the bytes. A damaged piece is forgotten, and its bucket noted for take_damaged(). While the whole
   // disk fails, no piece counts as damaged. A file that cannot be read at all is set aside: its pieces stay,
   // but are not listed until it can.
@@ -161,6 +164,7 @@ class LocalStore {
   std::map<SegmentName, std::shared_ptr<Segment>> untidy_;
   std::map<SegmentName, std::shared_ptr<Segment>> trimmed_;
   std::set<std::string> damaged_;
+  std::weak_ptr<CopyListener> copy_listener_;
   std::uint64_t mark_ = runtime_.random();
   Index last_sequence_ = 0;
   Index last_version_ = 0;

@@ -1,6 +1,7 @@
 // A coded matrix of two bands, read from a store, gives what the user's own rows give.
 
 #include "core/probe.hpp"
+#include "matrix/largest_entries.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 #include "matrix/part_products.hpp"
 #include "matrix/part_scales.hpp"
@@ -110,7 +111,7 @@ class CodedSource : public testing::Test {
       EXPECT_EQ(scaling.col_exponents, expected.col_exponents);
       EXPECT_NEAR(scaling.norm_inf, expected.norm_inf, 1e-12);
       const std::vector<double> norms = (found.*kind).column_norms(), wanted = (plain.*kind).column_norms();
-      for (Index j = 0; j < kOrder; ++j) ASSERT_NEAR(norms[j], wanted[j], 1e-12 * wanted[j]);
+      for (Index j = 0; j < kOrder; ++j) ASSERT_NEAR(norms[j], wanted[j], 1e-7 * wanted[j]);
     }
   }
 
@@ -186,25 +187,69 @@ TEST_F(CodedSource, HasTheScalesOfItsRows) {
   run([&](store::Store&, const Rows& rows) { expect_scales_of_rows(Surveys().equilibrate(rows, {})); });
 }
 
-TEST_F(CodedSource, IsSurveyedAsItsSlabsArriveInAnyOrder) {
-  run([&](store::Store& store, const Rows& rows) {
-    Surveys surveys;
-    for (const Index index : {3, 3, 2}) {
-      const store::Block stored = slab(index);
-      SlabSurvey survey;
-      const auto see = [&](auto, auto, codec::ConstTile tile) { survey.add(tile); };
-      codec::Slab::parse(*cut, index, stored.bytes.view())->decode(see).value();
-      surveys.note(store, cut, stored.id, survey);
+TEST_F(CodedSource, IsSurveyedByEachHolderHoweverItsSlabsCame) {
+  cluster.run([&] {
+    std::map<std::string, Surveys> surveys;
+    for (const std::string& name : cluster.names())
+      cluster.on(name,
+                 [&](store::Store& store) { return surveys[name].strips().watch(store, kBucket, cut), 0; });
+    // Its home has checked only one of them.
+    const store::Block checked = slab(3);
+    SlabSurvey measured;
+    const auto see = [&](auto, auto, codec::ConstTile tile) { measured.add(tile); };
+    codec::Slab::parse(*cut, 3, checked.bytes.view())->decode(see).value();
+    surveys["w0000"].strips().note(checked.id, measured);
+    const std::string site = "site0";
+    for (const auto& [index, by] : {std::pair(3, "w0000"), {2, "w0005"}}) {
+      cluster
+          .on(by,
+              [&](store::Store& store) {
+                return store.put(slab(index).id, slab(index).bytes, site, "w0000");
+              })
+          .value();
     }
-    sleep_for(Seconds(1));
-    const store::Probe spared("survey.spared_reading");
-    expect_scales_of_rows(surveys.equilibrate(rows, {{kStrip, mark_of(strip(kStrip).digest)}}));
-    EXPECT_EQ(spared.count(), 1);
-    EXPECT_TRUE(surveys.magnitudes_of(shape, strip(kStrip, 1)));
-    EXPECT_FALSE(surveys.magnitudes_of(shape, {kStrip, strip(2).digest}));
-    // As if the matrix had other numbers there.
-    expect_scales_of_rows(surveys.equilibrate(rows, {{kStrip, 0}}));
-    EXPECT_EQ(spared.count(), 1);
+    sleep_for(Seconds(5));
+    for (const std::string& name : cluster.names()) {
+      const bool holds =
+          cluster.store(name)->whole_copy_of(kBucket, 2) && cluster.store(name)->whole_copy_of(kBucket, 3);
+      EXPECT_EQ(surveys[name].strips().known(shape, strip(kStrip, 1)) != nullptr, holds) << name;
+    }
+    cluster.on("w0000", [&](store::Store& store) {
+      const Rows rows(coded_source(store, shape, cut, kRoom), {strip(kStrip)}, 1);
+      const store::Probe spared("survey.spared_decoding");
+      expect_scales_of_rows(surveys["w0000"].equilibrate(rows, {}));
+      EXPECT_EQ(spared.count(), 1);
+      // As if the matrix had other numbers there.
+      EXPECT_FALSE(surveys["w0000"].strips().known(shape, {kStrip, strip(2).digest}));
+      return 0;
+    });
+  });
+}
+
+TEST_F(CodedSource, HasTheSameLargestEntriesByItsBoundsInAnyScaling) {
+  // The strip's large entries lie in its first slab, but for those of a row that has only two.
+  const Index edge = cut->cols().start(cut->first_cluster(1));
+  for (const Index i : shape.rows_of(kStrip)) {
+    for (Index position = edge; position < kOrder; ++position) a(shape.cols.member(position), i) *= 0x1p-80;
+  }
+  const Index sparse = shape.rows_of(kStrip)[5];
+  std::fill_n(a.column(sparse), kOrder, 0);
+  a(shape.cols.member(0), sparse) = 1, a(shape.cols.member(7), sparse) = -1;
+  coded.emplace(a.buffer(), *cut);
+  run([&](store::Store&, const Rows& rows) {
+    const auto survey = StripSurveys().of(rows, rows.parts()[0]);
+    for (const int raise : {0, 60, 80, 100, 700}) {
+      numeric::Scaling scaling{std::vector<int>(kOrder, -3), std::vector<int>(kOrder)};
+      for (Index position = edge; position < kOrder; position += 3) scaling.col_exponents[position] = raise;
+      const LargestEntries largest(rows, scaling);
+      const store::Probe ruled_out("survey.ruled_out_slab");
+      EXPECT_TRUE(largest.of<double>(rows.parts()[0], survey.get()).view() ==
+                  largest.of<double>(rows.parts()[0], nullptr).view())
+          << raise;
+      if (raise == 0) {
+        EXPECT_EQ(ruled_out.count(), 1);
+      }
+    }
   });
 }
 

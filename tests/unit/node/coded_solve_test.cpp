@@ -174,7 +174,7 @@ TEST_P(CodedSolve, FindsTheScalesWhereTheStripsArrivedEvenIfTheirTwinsReadThem) 
   only_home = "c1";
   cluster.run([&] { solve("job"); });
   EXPECT_EQ(passes("survey.decoded_strip"), 0);
-  EXPECT_EQ(passes("survey.spared_reading"), GetParam().method == pb::LOW_RANK ? 1 : 0);
+  EXPECT_EQ(passes("survey.spared_decoding") > 0, GetParam().method == pb::LOW_RANK);
 }
 
 TEST_P(CodedSolve, FactorsForATransposedSystem) {

@@ -50,8 +50,8 @@ void TileLoader::deal(const wire::InputPass& request, Equilibration* equilibrati
     RowDealer::Hand hand(dealer, part.index);
     const auto between = [&] { hand.send_if_full(); };
     if (equilibrator) {
-      const auto known = services_.surveys.magnitudes_of(rows_.shape(), part);
-      equilibrator->add(part, {.magnitudes = known.get(),
+      const auto known = services_.surveys.strips().known(rows_.shape(), part);
+      equilibrator->add(part, {.magnitudes = known ? &known->magnitudes : nullptr,
                                .visit = std::bind_front(&RowDealer::Hand::take, &hand),
                                .between = between});
     } else if (hand.is_wanted()) {

@@ -165,9 +165,22 @@ void NeighbourSearch::extend(Index first_row, Index first_col, std::span<const I
   }
 }
 
-#define INSTANTIATE(E)                                                                        \
-  template void NeighbourSearch::find<E>(Index, RowBlock<E>, std::span<std::byte>) const;     \
-  template void NeighbourSearch::extend<E>(Index, Index, std::span<const Index>, RowBlock<E>, \
+template <Entry E>
+bool NeighbourSearch::may_change(std::span<const std::byte> records, std::span<const double> bounds) {
+  require(records.size() == bounds.size() * sizeof(Record<E>), "there is a bound for every row");
+  for (std::size_t i = 0; i < bounds.size(); ++i) {
+    E least;
+    std::memcpy(static_cast<void*>(&least), &records[i * sizeof(Record<E>) + (kNeighbours - 1) * sizeof(E)],
+                sizeof(E));
+    if (bounds[i] > 0 && bounds[i] >= size_of(least)) return true;
+  }
+  return false;
+}
+
+#define INSTANTIATE(E)                                                                               \
+  template bool NeighbourSearch::may_change<E>(std::span<const std::byte>, std::span<const double>); \
+  template void NeighbourSearch::find<E>(Index, RowBlock<E>, std::span<std::byte>) const;            \
+  template void NeighbourSearch::extend<E>(Index, Index, std::span<const Index>, RowBlock<E>,        \
                                            std::span<std::byte>) const;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

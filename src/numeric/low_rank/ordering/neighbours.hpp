@@ -64,6 +64,9 @@ class NeighbourSearch {
   template <Entry E>
   void extend(Index first_row, Index first_col, std::span<const Index> numbers, RowBlock<E> tile,
               std::span<std::byte> records) const;
+  // Whether scaled entries within these bounds, one for each row, could enter the records.
+  template <Entry E>
+  static bool may_change(std::span<const std::byte> records, std::span<const double> bounds);
 
  private:
   const Scaling& scaling_;

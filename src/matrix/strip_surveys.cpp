@@ -1,0 +1,128 @@
+#include "matrix/strip_surveys.hpp"
+
+#include "core/probe.hpp"
+#include "core/runtime/traffic_class.hpp"
+#include "matrix/part_scales.hpp"
+#include "matrix/sources/coded.hpp"
+#include "store/coding/block_name.hpp"
+
+namespace farsolve::matrix {
+namespace {
+
+// Of all matrices together. The latest stays, however large.
+constexpr Index kMostUnknowns = 1'500'000, kMostMatrices = 64;
+constexpr Bytes kMostBytes = 128 * kMiB;
+
+}  // namespace
+
+void SlabSurvey::add(codec::ConstTile tile) {
+  if (!magnitudes_) magnitudes_.emplace(tile.shape.rows);
+  magnitudes_->add<double>({tile.data, tile.shape.rows, tile.shape.row_numbers()});
+}
+
+auto StripSurveys::find(const std::string& bucket) -> std::shared_ptr<Matrix> {
+  const auto found = std::ranges::find(matrices_, bucket, [](const auto& one) { return one->shape.bucket; });
+  if (found == matrices_.end()) return nullptr;
+  matrices_.splice(matrices_.begin(), matrices_, found);
+  return matrices_.front();
+}
+
+auto StripSurveys::find_or_begin(const Shape& shape) -> std::shared_ptr<Matrix> {
+  if (auto known = find(shape.bucket); known && known->shape == shape) return known;
+  Index unknowns = shape.n, count = 1;
+  Bytes bytes = 0;
+  matrices_.remove_if([&](const auto& other) {
+    return other->shape.bucket == shape.bucket || (unknowns += other->shape.n) > kMostUnknowns ||
+           ++count > kMostMatrices || (bytes += other->bytes) > kMostBytes;
+  });
+  return matrices_.emplace_front(new Matrix{shape});
+}
+
+void StripSurveys::watch(store::Store& store, const std::string& bucket,
+                         std::shared_ptr<const codec::Cut> cut) {
+  if (const auto known = find(bucket); known && known->cut == cut) return;
+  if (!surveying_) {
+    surveying_.emplace(this_runtime());
+    listening_ = store.on_whole_copy([this, &store](const store::BlockId& id) { on_slab(store, id); });
+  }
+  find_or_begin({bucket, *cut})->cut = cut;
+  for (Index strip = 0; strip < cut->strips(); ++strip) on_slab(store, {bucket, cut->slab_at(strip, 0)});
+}
+
+void StripSurveys::note(const store::BlockId& block, SlabSurvey slab) {
+  require(slab.magnitudes_.has_value(), "a slab has tiles");
+  const auto matrix = find(block.bucket);
+  if (!matrix || !matrix->cut) return;
+  Strip& strip = matrix->strips[matrix->cut->strip_of(block.index)];
+  if (!strip.survey && std::ssize(strip.slabs) < matrix->cut->bands())
+    strip.slabs.emplace(store::content_of(block.digest), std::move(slab));
+}
+
+// Of two versions of a slab it takes either, and the mark shows whether the matrix has that one.
+void StripSurveys::on_slab(store::Store& store, const store::BlockId& block) {
+  const auto matrix = find(block.bucket);
+  if (!matrix || !matrix->cut || block.index >= matrix->cut->slabs()) return;
+  const Index strip = matrix->cut->strip_of(block.index);
+  std::vector<Part> slabs(matrix->cut->bands());
+  for (Index band = matrix->cut->bands(); band-- > 0;) {
+    const auto here = store.whole_copy_of(block.bucket, matrix->cut->slab_at(strip, band));
+    if (!here) return;
+    slabs[band] = {here->index, here->digest};
+  }
+  surveying_->spawn([this, &store, matrix, part = part_of(strip, slabs)] {
+    const InClass in_class(TrafficClass::upload);
+    std::ignore = capture([&] {
+      if (is_strip(part.digest))
+        make(*matrix, {coded_source(store, matrix->shape, matrix->cut, 0), {}, 1}, part);
+    });
+  });
+}
+
+std::shared_ptr<const StripSurvey> StripSurveys::known(const Shape& shape, const Part& strip) {
+  const auto matrix = find(shape.bucket);
+  if (!matrix || matrix->shape != shape || !matrix->strips.contains(strip.index)) return nullptr;
+  const auto survey = matrix->strips.at(strip.index).survey;
+  return survey && survey->mark == mark_of(strip.digest) ? survey : nullptr;
+}
+
+std::shared_ptr<const StripSurvey> StripSurveys::of(const Rows& rows, const Part& strip) {
+  require(rows.source().cut() != nullptr, "a strip is surveyed as it was sent");
+  const auto matrix = find_or_begin(rows.shape());
+  probe(make(*matrix, rows, strip) ? "survey.decoded_strip" : "survey.spared_decoding");
+  return matrix->strips.at(strip.index).survey;
+}
+
+bool StripSurveys::make(Matrix& matrix, const Rows& rows, const Part& part) {
+  Strip& strip = matrix.strips[part.index];
+  const auto turn = strip.turn.acquire();
+  if (strip.survey && strip.survey->mark == mark_of(part.digest)) return false;
+  const Index height = matrix.shape.rows_in(part.index);
+  StripSurvey made{mark_of(part.digest), numeric::RowMagnitudes(height)};
+  for (Index band = 0; const Part& slab : blocks_of(part)) {
+    SlabSurvey measured;
+    if (const auto noted = strip.slabs.find(Digest(store::content_of(slab.digest)));
+        noted != strip.slabs.end())
+      measured = noted->second;
+    const auto see = [&](const Tile& tile) {
+      const Index numbers = std::ssize(tile.numbers) / height;
+      measured.add({tile.numbers.data(), {height, numbers, 1}, numbers});
+    };
+    if (!measured.magnitudes_) rows.scan_tiles(part, see, {.first_band = band, .end_band = band + 1});
+    made.magnitudes.add(measured.magnitudes_.value()), ++band;
+  }
+  numeric::Equilibrations scales(matrix.shape.n);
+  const auto bound = [&](const Tile& tile, std::span<const int> exponents) {
+    if (tile.first_col == 0)
+      made.envelope = numeric::low_rank::Envelope({exponents.begin(), exponents.end()});
+    matrix.shape.dtype == pb::FLOAT64 ? made.envelope.add(entries_of<double>(tile))
+                                      : made.envelope.add(entries_of<numeric::Complex>(tile));
+  };
+  Equilibrator(rows, scales).add(part, {.magnitudes = &made.magnitudes, .visit = bound});
+  offload(Lane::compute, [&] { made.scales = scales.encode(0, matrix.shape.n); });
+  matrix.bytes += made.scales.size() + made.envelope.bytes();
+  strip.survey = std::make_shared<const StripSurvey>(std::move(made));
+  strip.slabs.clear();
+  return true;
+}
+
+}  // namespace farsolve::matrix
