@@ -65,7 +65,8 @@ Buffer LargestEntries::of(const Part& part, const StripSurvey* survey) const {
     for (Index tile = cut->first_cluster(band); tile < cut->first_cluster(band + 1); ++tile)
       is_wanted = is_wanted || may_matter(tile);
     probe(is_wanted ? "survey.searched_slab" : "survey.ruled_out_slab");
-    if (is_wanted) rows_.scan_tiles(part, take, {.first_band = band, .end_band = band + 1});
+    if (is_wanted)
+      rows_.scan_tiles(part, take, {.first_band = band, .end_band = band + 1, .wants = may_matter});
   }
   return found;
 }

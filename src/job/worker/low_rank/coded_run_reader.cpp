@@ -6,8 +6,8 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-// Of a worker's memory, for the sketches that are kept, and for the runs that are being made.
-constexpr Bytes kMemoryPerKept = 12, kMemoryPerPacking = 8;
+// Of a worker's memory, for the sketches that are kept, the near tiles, and the runs that are being made.
+constexpr Bytes kMemoryPerKept = 12, kMemoryPerHeld = 10, kMemoryPerPacking = 8;
 // For a compressor that is expected. It outlasts a usual pause.
 constexpr Seconds kLongestWait{2.5};
 constexpr double kRoundsOfPatience = 2;
@@ -18,16 +18,24 @@ bool CodedRunReader::Request::is_done() const {
   return failure || std::ranges::all_of(rows, [](const WantedRow& row) { return row.runs.has_value(); });
 }
 
-CodedRunReader::CodedRunReader(const matrix::Rows& rows, const Analysis& analysis, Index threads,
-                               Bytes memory)
+CodedRunReader::CodedRunReader(const matrix::Rows& rows, const Analysis& analysis, const Accuracy& accuracy,
+                               Index threads, Bytes memory)
     : rows_(rows),
       tiling_(analysis.tiling),
       places_(analysis,
               [&cols = rows.shape().cols](Index column) { return cols.group_at(cols.position_of(column)); }),
+      near_(rows, analysis, accuracy),
       position_of_(inverse_of(tiling_.rows)),
+      most_of_one_(memory / kMemoryPerHeld / threads),
       most_kept_(memory / kMemoryPerKept),
       most_packing_(memory / kMemoryPerPacking / threads),
+      room_to_hold_(memory / kMemoryPerHeld),
       decoding_(threads) {}
+
+void CodedRunReader::drop_kept() {
+  kept_.clear(), kept_bytes_ = 0, room_to_hold_ = 0;
+  for (auto& [part, queue] : queues_) queue.held.reset();
+}
 
 void CodedRunReader::read(const matrix::Part& part, Order order, std::vector<WantedRow>& rows) {
   Queue& queue = queues_[part.index];
@@ -72,7 +80,7 @@ void CodedRunReader::await_company(Index part) {
     return strips;
   };
   const auto may_begin = [&] {
-    return queue.waiting.empty() || (knows_askers && absent().empty()) ||
+    return queue.waiting.empty() || queue.held || (knows_askers && absent().empty()) ||
            std::ranges::any_of(queue.waiting, [](const auto& request) { return request->order.is_first(); });
   };
   for (Instant since = queue.last_asked;; since = queue.last_asked) {
@@ -108,8 +116,9 @@ void CodedRunReader::serve(const matrix::Part& part) {
     await_company(part.index);
     const auto turn = decoding_.acquire();
     if (queue.waiting.empty()) break;
-    probe(queue.waiting.size() > 1 ? "low_rank.decoded_part_for_several_strips"
-                                   : "low_rank.decoded_part_for_one_strip");
+    probe(queue.held                 ? "low_rank.runs_from_held_tiles"
+          : queue.waiting.size() > 1 ? "low_rank.decoded_part_for_several_strips"
+                                     : "low_rank.decoded_part_for_one_strip");
     Requests requests = queue.waiting;
     const std::shared_ptr<Request> ahead = requests.emplace_back(rows_to_sketch_ahead(part.index));
     const Instant began = now();
@@ -134,6 +143,34 @@ void CodedRunReader::serve(const matrix::Part& part) {
   queue.is_served = false;
 }
 
+template <numeric::Entry E>
+void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& visit) {
+  Queue& queue = queues_.at(part.index);
+  if (const auto held = queue.held) {
+    return offload(Lane::compute, [&] {
+      for (const HeldTile<E>& one : std::get<HeldTiles<E>>(*held)) visit(one.first_col, one.tile);
+    });
+  }
+  HeldTiles<E> tiles;
+  Bytes size = 0;
+  const Bytes room = queue.is_too_large ? -1 : std::min(room_to_hold_, most_of_one_);
+  bool has_terms = false;
+  near_.scan<E>(part, [&](Index first_col, const NearTile<E>& tile) {
+    visit(first_col, tile);
+    has_terms |= tile.terms() > 0;
+    size += tile.u.buffer().size() + tile.v.buffer().size() +
+            tile.entries.rows * tile.entries.cols * Bytes(sizeof(E));
+    if (size > room) return tiles.clear();
+    HeldTile<E>& one = tiles.emplace_back(HeldTile<E>{first_col, tile, {}});
+    if (tile.entries.data) one.tile.entries = one.entries = numeric::Matrix<E>::copy_of(tile.entries);
+  });
+  if (has_terms) probe("low_rank.runs_from_coded_factors");
+  queue.is_too_large = size > std::min(room, room_to_hold_);
+  if (queue.is_too_large) return;
+  room_to_hold_ -= size;
+  queue.held = std::make_shared<decltype(Queue::held)::element_type>(std::move(tiles));
+}
+
 // As many of the rows as there is memory for.
 template <numeric::Entry E>
 void CodedRunReader::decode(const matrix::Part& part, const Requests& requests) {
@@ -141,26 +178,20 @@ void CodedRunReader::decode(const matrix::Part& part, const Requests& requests) 
   std::vector<typename TilePacker<E>::Row> packed;
   std::vector<WantedRow*> takers;
   Bytes memory = 0;
-  matrix::TileScan scan{.most_rows = 1};
   for (const auto& request : requests) {
     for (WantedRow& row : request->rows) {
       if (row.runs || memory > most_packing_) continue;
       packed.push_back(
           {shape.place_of(tiling_.rows[row.position]), row.position, &request->order, row.own_tiles});
       memory += TilePacker<E>::memory_for(places_, packed.back());
-      scan.most_rows = std::max(scan.most_rows, packed.back().place + 1);
       takers.push_back(&row);
     }
   }
   std::optional<TilePacker<E>> packer;
   offload(Lane::compute, [&] { packer.emplace(places_, std::move(packed)); });
-  rows_.scan_tiles(
-      part,
-      [&](const matrix::Tile& tile) {
-        packer->add(shape.cols.members(tile.first_col, tile.first_col + tile.cols),
-                    {reinterpret_cast<const E*>(tile.numbers.data()), tile.cols, tile.rows, tile.cols});
-      },
-      scan);
+  scan<E>(part, [&](Index first_col, const NearTile<E>& tile) {
+    packer->add(shape.cols.members(first_col, first_col + tile.cols()), tile);
+  });
   std::vector<Buffer> runs;
   offload(Lane::compute, [&] { runs = std::move(*packer).result(), packer.reset(); });
   for (std::size_t i = 0; i < takers.size(); ++i) takers[i]->runs = std::move(runs[i]);

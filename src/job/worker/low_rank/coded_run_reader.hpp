@@ -2,10 +2,10 @@
 
 #include <list>
 #include <set>
+#include <variant>
 
 #include "job/protocol/low_rank_wire.hpp"
-#include "matrix/rows.hpp"
-#include "numeric/low_rank/fine/tile_packer.hpp"
+#include "job/worker/low_rank/near_tiles.hpp"
 
 namespace farsolve::job::low_rank {
 
@@ -17,16 +17,18 @@ struct WantedRow {
 };
 
 // Makes runs of a coded matrix's rows. A part has rows of many strips, and any one row costs the decoding of
-// all. So one decoding serves every compressor that is waiting: the first also sketches the rows of those
-// that have not asked yet, and a later one waits a while for them.
+// all. So the first decoding also sketches the rows of those that have not asked yet, and keeps the part's
+// near tiles, from which later requests are answered at once. If those take too much memory, one decoding
+// serves every compressor that is waiting, and waits a while for the others.
 class CodedRunReader {
  public:
   // The rows and the analysis must outlive it. It is made in a fiber.
-  CodedRunReader(const matrix::Rows& rows, const Analysis& analysis, Index threads, Bytes memory);
+  CodedRunReader(const matrix::Rows& rows, const Analysis& analysis, const Accuracy& accuracy, Index threads,
+                 Bytes memory);
 
   // Fills in the runs of some rows of the part, at least one, which lie in one strip. Throws Failure.
   void read(const matrix::Part& part, Order order, std::vector<WantedRow>& rows);
-  void drop_kept() { kept_.clear(), kept_bytes_ = 0; }
+  void drop_kept();
 
  private:
   struct Request {
@@ -37,7 +39,17 @@ class CodedRunReader {
     std::optional<Error> failure = {};
   };
   using Requests = std::list<std::shared_ptr<Request>>;
+  template <numeric::Entry E>
+  struct HeldTile {
+    Index first_col;
+    NearTile<E> tile;
+    numeric::Matrix<E> entries;
+  };
+  template <numeric::Entry E>
+  using HeldTiles = std::vector<HeldTile<E>>;
   struct Queue {
+    std::shared_ptr<const std::variant<HeldTiles<double>, HeldTiles<numeric::Complex>>> held;
+    bool is_too_large = false;  // to be held
     Requests waiting;
     std::set<Index>
         expected;  // strips that have asked for their first sketches, and not had their last round
@@ -56,15 +68,19 @@ class CodedRunReader {
   std::shared_ptr<Request> rows_to_sketch_ahead(Index part);
   template <numeric::Entry E>
   void decode(const matrix::Part& part, const Requests& requests);
+  template <numeric::Entry E>
+  void scan(const matrix::Part& part, const NearTiles::Visit<E>& visit);
 
   const matrix::Rows& rows_;
   const Tiling& tiling_;
   const ColumnPlaces places_;
+  const NearTiles near_;
   const std::vector<Index> position_of_;
-  const Bytes most_kept_, most_packing_;
+  const Bytes most_of_one_, most_kept_, most_packing_;
   std::map<Index, Queue> queues_;  // by part
   std::map<Index, Kept> kept_;     // by position
   Bytes kept_bytes_ = 0;
+  Bytes room_to_hold_;  // that is left
   Seconds last_decoding_{};
   Semaphore decoding_;
   Signal changed_;

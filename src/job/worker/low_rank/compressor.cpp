@@ -65,7 +65,7 @@ void Compressor::await_analysis() {
 
 Buffer Compressor::read(const wire::ReadRuns& request) {
   await_analysis();
-  return reader_.read(*factors_.analysis, request);
+  return reader_.read(*factors_.analysis, accuracy_of(factors_.attempt), request);
 }
 
 wire::MadeStrip Compressor::make(const wire::MakeStrip& request) {

@@ -45,8 +45,9 @@ void RunReader::drop_kept() {
   if (coded_) coded_->drop_kept();
 }
 
-Buffer RunReader::read_coded(const Analysis& analysis, const wire::ReadRuns& request) {
-  if (!coded_) coded_.emplace(rows_, analysis, threads_, memory_);
+Buffer RunReader::read_coded(const Analysis& analysis, const Accuracy& accuracy,
+                             const wire::ReadRuns& request) {
+  if (!coded_) coded_.emplace(rows_, analysis, accuracy, threads_, memory_);
   const Order order = order_in(request, analysis.tiling);
   std::vector<std::vector<WantedRow>> rows(request.parts_size());
   for_each_index(request.parts_size(), request.parts_size(), [&](Index i) {
@@ -63,8 +64,8 @@ Buffer RunReader::read_coded(const Analysis& analysis, const wire::ReadRuns& req
   return join_buffers(packed);
 }
 
-Buffer RunReader::read(const Analysis& analysis, const wire::ReadRuns& request) {
-  if (rows_.shape().is_coded()) return read_coded(analysis, request);
+Buffer RunReader::read(const Analysis& analysis, const Accuracy& accuracy, const wire::ReadRuns& request) {
+  if (rows_.shape().is_coded()) return read_coded(analysis, accuracy, request);
   if (const auto turn = preparing_.acquire(); !packer_) {
     offload(Lane::compute, [&] {
       position_of_ = inverse_of(analysis.tiling.rows);

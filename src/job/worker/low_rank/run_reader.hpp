@@ -17,7 +17,7 @@ class RunReader {
   RunReader(const matrix::Rows& rows, Index threads, Bytes memory);
 
   // The analysis must be the same in every call, and outlive the reader. Throws Failure.
-  Buffer read(const Analysis& analysis, const wire::ReadRuns& request);
+  Buffer read(const Analysis& analysis, const Accuracy& accuracy, const wire::ReadRuns& request);
   void drop_kept();
 
  private:
@@ -32,7 +32,7 @@ class RunReader {
     Buffer runs;
   };
 
-  Buffer read_coded(const Analysis& analysis, const wire::ReadRuns& request);
+  Buffer read_coded(const Analysis& analysis, const Accuracy& accuracy, const wire::ReadRuns& request);
   std::vector<Row> read_part(const Tiling& tiling, const RowPacker::Prepared& order,
                              const wire::ReadRuns::Part& part);
 

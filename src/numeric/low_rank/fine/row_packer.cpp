@@ -23,17 +23,6 @@ FARSOLVE_VECTORIZED void gather(const E* row, double row_factor, const std::int3
   for (Index j = 0; j < count; ++j) to[j] = row[columns[j]] * (row_factor * factors[j]);
 }
 
-// How much the untying magnifies an error in this row, if it is in a tie.
-std::optional<double> magnification_of(const Untying& untying, Index position) {
-  for (const Tie& tie : untying.ties_between(position, position + 1)) {
-    double sum = 0;
-    for (Index i = 0; i < tie.count; ++i)
-      sum += std::norm(tie.weights[i + (position - tie.first) * tie.count]);
-    return std::sqrt(sum);
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 RunWriter::RunWriter(const Analysis& analysis, const Order& order, Index position,
@@ -41,7 +30,7 @@ RunWriter::RunWriter(const Analysis& analysis, const Order& order, Index positio
     : order_(order),
       strip_(analysis.tiling.block_of(position)),
       height_(analysis.tiling.width(strip_)),
-      magnification_(magnification_of(analysis.untying, position)),
+      magnification_(analysis.untying.magnification_at(position)),
       tiles_(tiles_for(order, strip_, own_tiles)) {
   const Tiling& tiling = analysis.tiling;
   Bytes most =
@@ -56,6 +45,12 @@ std::vector<Index> RunWriter::tiles_for(const Order& order, Index strip, std::sp
   tiles.insert(tiles.end(), order.whole.begin(), order.whole.end());
   tiles.insert(tiles.end(), own_tiles.begin(), own_tiles.end());
   return tiles;
+}
+
+double RunWriter::least_error(const Order& order, Index height) {
+  constexpr double kLeastDiagonalRow = 0.1;
+  return kRoundingShare * std::min(order.tolerance * order.least_norm / std::sqrt(double(height)),
+                                   kMostDiagonalError * kLeastDiagonalRow);
 }
 
 // What is left of tied rows is far smaller than they are, so their own norms say nothing.

@@ -35,6 +35,9 @@ class RunWriter {
   static std::vector<Index> tiles_for(const Order& order, Index strip, std::span<const Index> own_tiles);
   const std::vector<Index>& tiles() const { return tiles_; }
 
+  // The norm by which any run of entries may err, unless its row is tied.
+  static double least_error(const Order& order, Index height);
+
   void write_sketch(std::span<const double> samples);
   void write_entries(Index tile, std::span<const double> numbers);
   Buffer result() const { return Buffer::copy_of(packed_.view().substr(0, end_ - packed_.data())); }

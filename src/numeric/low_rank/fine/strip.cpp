@@ -31,6 +31,17 @@ auto numbers_of(View<E> a, Index j) {
 
 }  // namespace
 
+double least_error_of_runs(const Tiling& tiling, const Accuracy& accuracy) {
+  Index height = 1;
+  for (Index block = 0; block < tiling.blocks(); ++block) height = std::max(height, tiling.width(block));
+  const auto error_in = [&](const Accuracy& one) {
+    return RunWriter::least_error(order_for(0, one), height);
+  };
+  const Accuracy fine = TileKeeper<double>(tiling.blocks(), accuracy).fine();
+  return std::min(error_in(accuracy_beside_any(tiling.blocks(), accuracy)),
+                  fine.tolerance > 0 ? error_in(fine) : kInfinity);
+}
+
 template <Entry E>
 StripCompressor<E>::StripCompressor(const Analysis& analysis, Index strip, Accuracy accuracy)
     : tiling_(analysis.tiling),

@@ -20,6 +20,9 @@ inline constexpr Index samples_for(double fine_tolerance, bool is_complex = fals
 // A row's error in a product with the fine copy, to which all of its tiles add.
 inline constexpr double kErrorPerTolerance = 10;
 
+// The norm by which any run of entries may err, in any round, unless its row is tied.
+double least_error_of_runs(const Tiling& tiling, const Accuracy& accuracy);
+
 // Compresses a strip, in *rounds*. In each it says what it wants of the strip's rows, is given that, and
 // works on every tile. The first round brings the tiles' sketches, which show a skeleton of rows that spans
 // each. If that was too narrow for many tiles, another brings wider sketches of those. The last brings the

@@ -2,6 +2,7 @@
 
 #include "core/vectorize.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
+#include "numeric/low_rank/fine/lanes.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
@@ -20,6 +21,53 @@ FARSOLVE_VECTORIZED void turn_into_lanes(const std::array<const E*, kRows>& give
 #pragma GCC unroll 8
     for (std::size_t i = 0; i < kRows; ++i)
       lanes[j * kRows + i] = rows[i][j] * (row_factors[i] * column_factors[j]);
+  }
+}
+
+// Y += X·W, where X has `depth` columns and Y has `count`, all of eight lanes. W comes eight rows at a time,
+// `stride` apart. Each number is summed in the same order, whatever the count.
+template <Index kAtOnce>
+[[gnu::always_inline]] inline void add_columns_of_product(const Lanes* x, Index depth, const double* w,
+                                                          Index stride, Lanes* y) {
+  Lanes sums[2 * kAtOnce];
+#pragma GCC unroll 8
+  for (Index k = 0; k < 2 * kAtOnce; ++k) sums[k] = y[k];
+  for (Index d = 0; d < depth; ++d) {
+    const double* const weights = w + (d >> 3) * stride + (d & 7);
+#pragma GCC unroll 4
+    for (Index k = 0; k < kAtOnce; ++k)
+      sums[2 * k] += x[2 * d] * weights[8 * k], sums[2 * k + 1] += x[2 * d + 1] * weights[8 * k];
+  }
+#pragma GCC unroll 8
+  for (Index k = 0; k < 2 * kAtOnce; ++k) y[k] = sums[k];
+}
+
+FARSOLVE_VECTORIZED void add_product(const void* x, Index depth, const void* w, Index stride, Index count,
+                                     void* y) {
+  static_assert(Sketcher::kLanes == 8);
+  const auto lanes = static_cast<const Lanes*>(x);
+  const auto weights = static_cast<const double*>(w);
+  const auto sums = static_cast<Lanes*>(y);
+  Index k = 0;
+  for (; k + 4 <= count; k += 4)
+    add_columns_of_product<4>(lanes, depth, weights + 8 * k, stride, sums + 2 * k);
+  for (; k < count; ++k) add_columns_of_product<1>(lanes, depth, weights + 8 * k, stride, sums + 2 * k);
+}
+
+// Σ u[l]·v[l], where both have whole lanes. For a complex sum, u is followed by what gives the imaginary
+// part.
+template <Entry E>
+FARSOLVE_VECTORIZED void add_sums_of_terms(const E* u, View<const E> v,
+                                           std::span<const Sketcher::Place> places, E* run) {
+  const Index vectors = v.rows * kRealsIn<E> / 4;
+  for (const auto [j, in_tile] : places) {
+    const auto y = reinterpret_cast<const Lanes*>(v.column(j));
+    for (Index part = 0; part < kRealsIn<E>; ++part) {
+      const auto x = reinterpret_cast<const Lanes*>(u) + part * vectors;
+      Lanes sum = x[0] * y[0] + x[1] * y[1];
+      for (Index k = 2; k < vectors; k += 2) sum += x[k] * y[k] + x[k + 1] * y[k + 1];
+      reinterpret_cast<double*>(run + in_tile)[part] += (sum[0] + sum[2]) + (sum[1] + sum[3]);
+    }
   }
 }
 
@@ -50,7 +98,7 @@ TilePacker<E>::Sketches::Sketches(const ColumnPlaces& places, const Order& order
   for (Index tile = 0; tile < places.analysis.tiling.blocks(); ++tile)
     slots.push_back(order.sketches(tile) ? tiles++ : -1);
   sums = Matrix<E>::zeros(kTogether * order.samples, groups() * tiles);
-  torn = Matrix<E>(kTogether, groups() * std::ssize(places.torn));
+  torn = Matrix<E>::zeros(kTogether, groups() * std::ssize(places.torn));
 }
 
 template <Entry E>
@@ -89,7 +137,7 @@ TilePacker<E>::TilePacker(const ColumnPlaces& places, std::vector<Row> rows)
     }
     ++i;
   }
-  entries_ = Matrix<E>(end, 1);
+  entries_ = Matrix<E>::zeros(end, 1);
   for (auto& [order, members] : by_order) sketches_.emplace_back(places, *order, std::move(members));
 }
 
@@ -123,7 +171,86 @@ auto TilePacker<E>::pieces_of(std::span<const Index> columns) const -> std::vect
 }
 
 template <Entry E>
-void TilePacker<E>::add(std::span<const Index> columns, View<const E> entries) {
+void TilePacker<E>::add(std::span<const Index> columns, const NearTile<E>& tile) {
+  const std::vector<Piece> pieces = pieces_of(columns);
+  if (tile.entries.data) add_entries(columns, pieces, tile.entries);
+  if (tile.terms() == 0) return;
+  require(!is_extreme_ && tile.v.cols == std::ssize(columns), "terms are in range, and of these columns");
+  add_terms(pieces, tile);
+  for (const Sketches& sketches : sketches_) sketch_terms(sketches, columns, pieces, tile);
+}
+
+template <Entry E>
+void TilePacker<E>::add_terms(std::span<const Piece> pieces, const NearTile<E>& tile) {
+  const Matrix<E> u = Matrix<E>::zeros(tile.v.rows, kRealsIn<E>);
+  for (Index i = 0; i < std::ssize(rows_); ++i) {
+    for (const Piece& piece : pieces) {
+      if (starts_(piece.tile, i) < 0) continue;
+      for (Index term = 0; term < tile.terms(); ++term) {
+        const E x = u(term, 0) = tile.u(term, rows_[i].place);
+        if constexpr (kRealsIn<E> == 2) u(term, 0) = std::conj(x), u(term, 1) = {x.imag(), x.real()};
+      }
+      add_sums_of_terms<E>(u.data, tile.v, piece.all, entries_.data + starts_(piece.tile, i));
+    }
+  }
+}
+
+// Uᵀ·(V·Ω): the terms' V are sketched as if they were rows.
+template <Entry E>
+void TilePacker<E>::sketch_terms(const Sketches& sketches, std::span<const Index> columns,
+                                 std::span<const Piece> pieces, const NearTile<E>& tile) const {
+  const Index samples = sketches.sketcher.samples(), layers = tile.v.rows / kTogether;
+  const std::vector<WholeTie> ties = ties_among(columns);
+  const Matrix<E> v = ties.empty() ? tile.v : Matrix<E>::copy_of(tile.v);
+  const Matrix<E> sketched = Matrix<E>::zeros(kTogether * samples, layers * std::ssize(pieces));
+  for (Index layer = 0; layer < layers; ++layer) {
+    const View<E> lanes = v.row_range(layer * kTogether, (layer + 1) * kTogether);
+    mix(ties, lanes);
+    for (Index k = 0; k < std::ssize(pieces); ++k) {
+      if (sketches.slots[pieces[k].tile] < 0) continue;
+      sketches.sketcher.add_scattered(as_reals<E>(lanes), pieces[k].untorn,
+                                      reinterpret_cast<double*>(sketched.column(k * layers + layer)));
+    }
+  }
+  std::vector<std::pair<Index, Index>> torn;
+  for (Index j = 0; j < v.cols && !places_.torn.empty(); ++j) {
+    if (const Index k = places_.of_a[columns[j]].among_torn; k >= 0) torn.emplace_back(j, k);
+  }
+  // A complex term is two real ones: u with Re v, and i·u with Im v.
+  const Matrix<E> u(kTogether, tile.terms() * kRealsIn<E>);
+  for (Index group = 0; group < sketches.groups(); ++group) {
+    for (Index lane = 0; lane < kTogether; ++lane) {
+      const Index i = sketches.members[std::min(group * kTogether + lane, std::ssize(sketches.members) - 1)];
+      for (Index term = 0; term < tile.terms(); ++term) {
+        const E x = u(lane, term * kRealsIn<E>) = tile.u(term, rows_[i].place);
+        if constexpr (kRealsIn<E> == 2) u(lane, 2 * term + 1) = {-x.imag(), x.real()};
+      }
+    }
+    for (Index k = 0; k < std::ssize(pieces); ++k) {
+      if (sketches.slots[pieces[k].tile] < 0) continue;
+      add_product(u.data, u.cols, sketched.column(k * layers), Sketcher::kLanes * samples, samples,
+                  sketches.samples_of(group, pieces[k].tile));
+    }
+    for (const auto& [j, k] : torn)
+      add_product(u.data, u.cols, v.column(j), Sketcher::kLanes, 1,
+                  sketches.torn.column(group * std::ssize(places_.torn) + k));
+  }
+}
+
+template <Entry E>
+void TilePacker<E>::mix(std::span<const WholeTie> ties, View<E> lanes) const {
+  if (ties.empty()) return;
+  const Matrix<E> tied(kTogether, kMostTiedRows);
+  for (const auto& [tie, members] : ties) {
+    for (Index k = 0; k < tie->count; ++k) std::copy_n(lanes.column(members[k]), kTogether, tied.column(k));
+    places_.mixing.template apply_to_stored<E>(tie->first, tied.col_range(0, tie->count));
+    for (Index k = 0; k < tie->count; ++k) std::copy_n(tied.column(k), kTogether, lanes.column(members[k]));
+  }
+}
+
+template <Entry E>
+void TilePacker<E>::add_entries(std::span<const Index> columns, std::span<const Piece> pieces,
+                                View<const E> entries) {
   require(entries.rows == std::ssize(columns), "each column has its entries");
   const Scaling& balancing = places_.analysis.balancing;
   std::vector<double> factors;
@@ -140,7 +267,6 @@ void TilePacker<E>::add(std::span<const Index> columns, View<const E> entries) {
   }
   if (is_extreme_) entries = balanced;
 
-  const std::vector<Piece> pieces = pieces_of(columns);
   for (Index i = 0; i < std::ssize(rows_); ++i) {
     const E* const from = entries.column(rows_[i].place);
     const double row_factor = row_factors_[i];
@@ -151,14 +277,13 @@ void TilePacker<E>::add(std::span<const Index> columns, View<const E> entries) {
     }
   }
   for (const Sketches& sketches : sketches_) sketch(sketches, columns, pieces, entries, factors);
-  columns_seen_ += std::ssize(columns);
 }
 
 template <Entry E>
 void TilePacker<E>::sketch(const Sketches& sketches, std::span<const Index> columns,
                            std::span<const Piece> pieces, View<const E> entries,
                            std::span<const double> factors) const {
-  const Matrix<E> lanes(kTogether, entries.rows), tied(kTogether, kMostTiedRows);
+  const Matrix<E> lanes(kTogether, entries.rows);
   const std::vector<WholeTie> ties = ties_among(columns);
   const Index torn = std::ssize(places_.torn);
   for (Index group = 0; group < sketches.groups(); ++group) {
@@ -169,11 +294,7 @@ void TilePacker<E>::sketch(const Sketches& sketches, std::span<const Index> colu
       rows[lane] = entries.column(rows_[i].place), row_factors[lane] = row_factors_[i];
     }
     turn_into_lanes<E>(rows, row_factors, factors, lanes.data);
-    for (const auto& [tie, members] : ties) {
-      for (Index k = 0; k < tie->count; ++k) std::copy_n(lanes.column(members[k]), kTogether, tied.column(k));
-      places_.mixing.template apply_to_stored<E>(tie->first, tied.col_range(0, tie->count));
-      for (Index k = 0; k < tie->count; ++k) std::copy_n(tied.column(k), kTogether, lanes.column(members[k]));
-    }
+    mix(ties, lanes);
     for (const Piece& piece : pieces) {
       if (sketches.slots[piece.tile] < 0) continue;
       // The next group's sums are far from the cache, and are touched in no order.
@@ -227,7 +348,6 @@ Buffer TilePacker<E>::write(Index i, const Sketches* sketches, Index member) con
 
 template <Entry E>
 std::vector<Buffer> TilePacker<E>::result() && {
-  require(columns_seen_ == tiling_.n(), "every column has come once");
   std::vector<Buffer> packed(rows_.size());
   for (const Sketches& sketches : sketches_) {
     sketch_torn(sketches);

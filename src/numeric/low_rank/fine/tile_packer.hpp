@@ -26,6 +26,22 @@ struct ColumnPlaces {
   Untying mixing_of_torn;   // among those alone
 };
 
+// Some columns of some rows, as the sum of entries and of terms. Either may be empty.
+template <Entry E>
+struct NearTile {
+  // They are zeros at first.
+  static NearTile with_terms(Index terms, Index rows, Index cols) {
+    return {{},
+            Matrix<E>::zeros(terms, rows),
+            Matrix<E>::zeros(round_up(terms, Sketcher::kLanes / kRealsIn<E>), cols)};
+  }
+  Index terms() const { return u.rows; }
+  Index cols() const { return entries.data ? entries.rows : v.cols; }
+
+  View<const E> entries = {};  // a column for each row, as in A
+  Matrix<E> u = {}, v = {};    // Uᵀ·V is balanced. V has whole lanes
+};
+
 // Makes a RowPacker's runs from rows that come a few columns at a time, as a coded strip's do. It holds only
 // the runs, and never the rows. A row's bytes depend on nothing but the row, its order, and how its columns
 // came. They may differ from a RowPacker's in the sketches' rounding.
@@ -45,8 +61,9 @@ class TilePacker {
   // The places, and what the rows refer to, must outlive it.
   TilePacker(const ColumnPlaces& places, std::vector<Row> rows);
 
-  // Column i of `entries` has these columns of the row at place i. Each column of A comes once.
-  void add(std::span<const Index> columns, View<const E> entries);
+  // These columns of the rows, by their places. A column of A comes at most once, and is zero if it does not.
+  // With terms, no scale may be extreme.
+  void add(std::span<const Index> columns, const NearTile<E>& tile);
   // By row.
   std::vector<Buffer> result() &&;
 
@@ -81,6 +98,11 @@ class TilePacker {
 
   std::vector<WholeTie> ties_among(std::span<const Index> columns) const;
   std::vector<Piece> pieces_of(std::span<const Index> columns) const;
+  void mix(std::span<const WholeTie> ties, View<E> lanes) const;
+  void add_entries(std::span<const Index> columns, std::span<const Piece> pieces, View<const E> entries);
+  void add_terms(std::span<const Piece> pieces, const NearTile<E>& tile);
+  void sketch_terms(const Sketches& sketches, std::span<const Index> columns, std::span<const Piece> pieces,
+                    const NearTile<E>& tile) const;
   void sketch(const Sketches& sketches, std::span<const Index> columns, std::span<const Piece> pieces,
               View<const E> entries, std::span<const double> factors) const;
   void sketch_torn(const Sketches& sketches) const;
@@ -95,7 +117,6 @@ class TilePacker {
   Matrix<Index> starts_;  // of each tile's run among the entries, by row; negative if it has none
   Matrix<E> entries_;
   std::deque<Sketches> sketches_;
-  Index columns_seen_ = 0;
 };
 
 }  // namespace farsolve::numeric::low_rank

@@ -106,6 +106,16 @@ Untying Untying::conjugate() const {
   return conjugate;
 }
 
+std::optional<double> Untying::magnification_at(Index position) const {
+  for (const Tie& tie : ties_between(position, position + 1)) {
+    double sum = 0;
+    for (Index i = 0; i < tie.count; ++i)
+      sum += std::norm(tie.weights[i + (position - tie.first) * tie.count]);
+    return std::sqrt(sum);
+  }
+  return std::nullopt;
+}
+
 Untying Untying::inverse() const {
   Untying inverse = *this;
   for (Tie& tie : inverse.ties) {

@@ -25,6 +25,8 @@ struct Untying {
 
   // The ties that have a row at one of these positions.
   std::span<const Tie> ties_between(Index first, Index end) const;
+  // How much it magnifies an error in the row at this position, if that is in a tie.
+  std::optional<double> magnification_at(Index position) const;
 
   // Y ← op(W)·Y, where row i of Y is that of position `first` + i. Y must cut no tie: a block does not.
   template <Entry E>

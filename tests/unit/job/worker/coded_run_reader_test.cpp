@@ -11,6 +11,7 @@ namespace {
 
 constexpr Index kOrder = 240, kBlocks = 6, kPartRows = 60;
 constexpr Seconds kDecoding{1};
+constexpr Bytes kTooLittleToHold = kMiB;  // a part, but enough for all its runs
 const Order kFirst{16, {}, 1e-9, 1}, kLast{0, {1, 4}, 1e-9, 1};
 
 codec::Order shuffled(std::uint64_t seed) {
@@ -56,7 +57,7 @@ class CodedRunReaderTest : public testing::Test {
     source_->decodings = 0;
     world::World world(1);
     world.run([&] {
-      CodedRunReader reader(rows_, analysis_, 1, memory);
+      CodedRunReader reader(rows_, analysis_, {}, 1, memory);
       reader_ = &reader;
       body();
     });
@@ -99,8 +100,21 @@ TEST_F(CodedRunReaderTest, DecodesOnceForAllFirstSketchesWheneverTheyAreAskedFor
   }
 }
 
-TEST_F(CodedRunReaderTest, DecodesOnceMoreForAllThatHaveHadTheirSketchesAndWaitsForNoOthers) {
+TEST_F(CodedRunReaderTest, AnswersLaterRoundsAtOnceFromTheTilesThatItHolds) {
   with_reader(kGiB, [&] {
+    ask_all(kFirst, {});
+    const Instant began = now();
+    ask(2, kLast), ask(3, kLast);
+    EXPECT_LT(now() - began, kDecoding / 10);
+    EXPECT_EQ(source_->decodings, 1);
+    reader_->drop_kept();
+    ask(4, kLast);
+    EXPECT_EQ(source_->decodings, 2);
+  });
+}
+
+TEST_F(CodedRunReaderTest, DecodesOnceMoreForAllThatHaveHadTheirSketchesAndWaitsForNoOthers) {
+  with_reader(kTooLittleToHold, [&] {
     for (const Index block : {0, 1, 2}) ask(block, kFirst);
     const Instant began = now();
     for_each_index(3, 3, [&](Index block) {
@@ -112,12 +126,12 @@ TEST_F(CodedRunReaderTest, DecodesOnceMoreForAllThatHaveHadTheirSketchesAndWaits
 }
 
 TEST_F(CodedRunReaderTest, DecodesOnceForWholeRowsWhoseRequestsKeepComing) {
-  with_reader(kGiB, [&] { ask_all(kLast, patience_ / 2); });
+  with_reader(kTooLittleToHold, [&] { ask_all(kLast, patience_ / 2); });
   EXPECT_EQ(source_->decodings, 1);
 }
 
 TEST_F(CodedRunReaderTest, DoesNotWaitLongForACompressorThatNeverAsks) {
-  with_reader(kGiB, [&] {
+  with_reader(kTooLittleToHold, [&] {
     ask_all(kFirst, {});
     const Instant began = now();
     ask(2, kLast);

@@ -14,7 +14,7 @@ constexpr double kTolerance = 1e-9;
 // Some rows of a matrix, whose blocks have nothing to do with how it is stored.
 template <Entry E>
 struct Stored {
-  explicit Stored(int largest_exponent) {
+  Stored(int largest_exponent, Index terms_in_tiles) : terms(terms_in_tiles) {
     analysis.tiling = Tiling::natural(kOrder, kWidth);
     analysis.tiling.columns = examples::Noise(1).permutation(kOrder);
     for (Index i = 0; i < kOrder; ++i) {
@@ -43,13 +43,27 @@ struct Stored {
     return all;
   }
 
+  void take_terms_out(View<E> entries, std::span<const Index> cluster, const NearTile<E>& tile) const {
+    const Matrix<E> u = gaussian<E>(terms, kRows, 5), v = gaussian<E>(terms, entries.rows, 6);
+    for (Index k = 0; k < terms * kRows * entries.rows; ++k) {
+      const Index term = k % terms, i = k / terms % kRows, j = k / terms / kRows;
+      tile.u(term, i) = u(term, i) * power_of_two(analysis.balancing.row_exponents[positions[i]]);
+      tile.v(term, j) = v(term, j) * power_of_two(analysis.balancing.col_exponents[cluster[j]]);
+      entries(j, i) -= u(term, i) * v(term, j);
+    }
+  }
+
   std::vector<Buffer> pack(std::vector<typename TilePacker<E>::Row> some) const {
     const std::vector<Index> positions = inverse_of(columns);
     const ColumnPlaces places(analysis, [&](Index column) { return positions[column] / 64; });
     TilePacker<E> packer(places, std::move(some));
     for (Index first = 0; first < kOrder; first += 64) {
       const auto cluster = std::span(columns).subspan(first, std::min<Index>(64, kOrder - first));
-      packer.add(cluster, gather_rows<E>(rows, cluster));
+      const Matrix<E> entries = gather_rows<E>(rows, cluster);
+      NearTile<E> tile = NearTile<E>::with_terms(terms, kRows, entries.rows);
+      take_terms_out(entries, cluster, tile);
+      tile.entries = entries;
+      packer.add(cluster, tile);
     }
     return std::move(packer).result();
   }
@@ -73,6 +87,7 @@ struct Stored {
     return numbers;
   }
 
+  const Index terms;
   Analysis analysis;
   std::vector<Index> columns = examples::Noise(2).permutation(kOrder);  // as they come
   const Matrix<E> rows = gaussian<E>(kOrder, kRows, 3);
@@ -89,8 +104,8 @@ using Entries = testing::Types<double, Complex>;
 TYPED_TEST_SUITE(TilePackerTest, Entries);
 
 TYPED_TEST(TilePackerTest, MakesTheRunsThatWholeRowsGive) {
-  for (const int exponent : {0, 900}) {
-    const Stored<TypeParam> stored(exponent);
+  for (const auto& [exponent, terms] : {std::pair(0, 0), {900, 0}, {30, 3}, {0, 11}}) {
+    const Stored<TypeParam> stored(exponent, terms);
     const RowPacker from_rows(stored.analysis, kRealsIn<TypeParam>);
     const auto wanted = stored.wanted();
     const std::vector<Buffer> packed = stored.pack(wanted);
@@ -107,7 +122,7 @@ TYPED_TEST(TilePackerTest, MakesTheRunsThatWholeRowsGive) {
 }
 
 TYPED_TEST(TilePackerTest, ARowsBytesDoNotDependOnWhichOthersAreWanted) {
-  const Stored<TypeParam> stored(0);
+  const Stored<TypeParam> stored(0, 5);
   const auto wanted = stored.wanted();
   const std::vector<Buffer> together = stored.pack(wanted);
   for (std::size_t i = 0; i < wanted.size(); ++i)
