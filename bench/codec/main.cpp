@@ -60,7 +60,7 @@ void measure(const std::string& path, const Kernels& kernels, Effort effort, int
       const auto skim = [&] {
         decoder
             .for_each_piece(
-                coded, tile.shape, [](auto&) { return true; }, [](auto&&...) {})
+                coded, tile.shape, [](auto&&...) { return true; }, [](auto&&...) {})
             .value();
       };
       skimming[t] = std::min(skimming[t], cpu_seconds_of(skim));
