@@ -63,7 +63,7 @@ add_layer(src/job FOLDERS protocol group passes worker/session worker/dense work
                           coordinator/record coordinator/epoch coordinator/dense coordinator/low_rank coordinator held
           USES scheduler matrix)
 add_layer(src/diagnostics USES job)
-add_layer(src/node FOLDERS jobs pieces room saving ingest worker http api/documents api/logs api .
+add_layer(src/node FOLDERS jobs pieces room saving backup ingest worker http api/documents api/logs api .
           USES diagnostics net nlohmann_json::nlohmann_json PkgConfig::prometheus)
 include(cmake/embed.cmake)
 add_layer(src/client FOLDERS rows formats http . upload sweep held USES examples codec tls pacing nlohmann_json::nlohmann_json

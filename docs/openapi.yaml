@@ -109,6 +109,74 @@ paths:
                   reason: {type: string, description: Why not yet.}
                   active_format: {type: integer}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backup/users:
+    get:
+      summary: The users, without tokens or rights. For admins, like all of `/v1/backup`.
+      description: These routes serve `farsolve backup` and `restore`. Their bodies are messages of `proto/farsolve/backup.proto`.
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Adds the users of a backup whom the cluster has never had, without tokens or rights.
+      requestBody:
+        content: {application/x-protobuf: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: It can be repeated.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  added: {type: array, items: {type: string}}
+                  reused_names: {type: array, items: {type: string}, description: "Users of the cluster, whose names the backup knows as removed."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup/jobs:
+    get:
+      summary: The records of up to 500 jobs that are acknowledged or have ended, with the blocks of their x and b.
+      parameters:
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: id, in: query, description: Only this job., schema: {type: string}}
+        - {name: pinned, in: query, description: Pinned matrices are to be saved too., schema: {type: boolean}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Adds one job of a backup, or says which blocks to send first.
+      parameters:
+        - {name: new_owner, in: query, description: Its owner is among the `reused_names`., schema: {type: boolean}}
+      requestBody:
+        content: {application/x-protobuf: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup/matrix:
+    get:
+      summary: Names the blocks of the matrix that a job needs or pins.
+      parameters:
+        - {name: id, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup/blocks/{bucket}/{part}:
+    parameters:
+      - {name: bucket, in: path, required: true, schema: {type: string}}
+      - {name: part, in: path, required: true, schema: {type: integer}}
+      - {name: name, in: query, required: true, description: "In hex. It ends with the block's SHA-256.", schema: {type: string}}
+    get:
+      summary: One stored block.
+      responses:
+        "200":
+          description: Its bytes.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Stores one block of a backup, with its parity.
+      requestBody:
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/doctor:
     get:
       summary: Measures links, disks and kernels, and says what is wrong. Takes ten seconds or more.
@@ -904,6 +972,9 @@ components:
       required: true
       content: {application/octet-stream: {schema: {type: string, format: binary}}}
   responses:
+    Saved:
+      description: A message of `backup.proto`.
+      content: {application/x-protobuf: {schema: {type: string, format: binary}}}
     WorkerChanged:
       description: The change is in force.
       content:

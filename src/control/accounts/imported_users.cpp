@@ -11,15 +11,30 @@ namespace {
 constexpr Seconds kTimeoutWithWorker{3};
 constexpr Index kWorkersAtOnce = 64;
 
-void take_in(pb::Accounts& accounts, const pb::User& theirs) {
-  if (std::ranges::count(accounts.former_names(), theirs.name()) > 0) return;
-  if (std::ranges::count(accounts.users(), theirs.name(), &pb::User::name) > 0) return;
-  pb::User& user = *accounts.add_users() = theirs;
-  if (user.tokens_size() > 0) user.set_lost_a_token(true);
-  user.clear_tokens(), user.clear_admin(), user.clear_sends_models();
+bool knows(const pb::Accounts& accounts, const std::string& name) {
+  return std::ranges::count(accounts.former_names(), name) > 0 ||
+         std::ranges::count(accounts.users(), name, &pb::User::name) > 0;
 }
 
 }  // namespace
+
+std::vector<std::string> import_users(pb::Accounts& accounts, const pb::Accounts& theirs) {
+  std::vector<std::string> added;
+  for (const pb::User& their_user : theirs.users()) {
+    if (knows(accounts, their_user.name())) continue;
+    pb::User& user = *accounts.add_users() = their_user;
+    if (user.tokens_size() > 0) user.set_lost_a_token(true);
+    user.clear_tokens(), user.clear_admin(), user.clear_sends_models();
+    added.push_back(user.name());
+  }
+  return added;
+}
+
+void import_former_names(pb::Accounts& accounts, const pb::Accounts& theirs) {
+  for (const std::string& name : theirs.former_names()) {
+    if (!knows(accounts, name)) accounts.add_former_names(name);
+  }
+}
 
 void restore_imported_users(Rpc& rpc, const std::vector<Member>& workers, const Inheritance& inheritance) {
   if (inheritance.imports.empty()) return;
@@ -32,7 +47,7 @@ void restore_imported_users(Rpc& rpc, const std::vector<Member>& workers, const 
   const Entry entry = inheritance.etcd.commit({.reads = {{KeyRange::only(kAccountsKey)}}})->single(0);
   const auto listed = decode<pb::Accounts>(entry);
   pb::Accounts accounts = listed;
-  for (const pb::User& user : theirs.users()) take_in(accounts, user);
+  import_users(accounts, theirs);
   if (accounts.SerializeAsString() == listed.SerializeAsString()) return;
   accounts.set_version(accounts.version() + 1);
   const std::string version = std::to_string(accounts.version());

@@ -102,8 +102,8 @@ Transaction::Put end_of_run(const pb::Job& job) {
   return {kEnded.key(std::to_string(job.epoch())), encode(summary)};
 }
 
-void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& after,
-                        Transaction& transaction) {
+void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& after, Transaction& transaction,
+                        bool has_seen_matrix = true) {
   if (has_ended(after.state())) {
     std::erase_if(transaction.puts,
                   [&](const auto& put) { return put.key.starts_with(log_prefix(after.id())); });
@@ -135,7 +135,7 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
   if (is && (!was || was->value != is->value)) transaction.puts.push_back(*is);
   if (after.has_entries() && !(before && before->has_entries()))
     transaction.puts.push_back(put_of(after.entries()));
-  keep_matrix_in_step(before, after, transaction);
+  keep_matrix_in_step(before, after, transaction, has_seen_matrix);
   keep_charge_in_step(before, after, transaction);
 }
 
@@ -244,7 +244,8 @@ class Rewrite {
   static pb::JobRecord add(pb::JobRecord record, Revision modified, const Draft& draft,
                            Transaction& transaction) {
     Transaction own = draft.also;
-    keep_lists_in_step(record.has_job() ? std::optional(record.job()) : std::nullopt, *draft.job, own);
+    keep_lists_in_step(record.has_job() ? std::optional(record.job()) : std::nullopt, *draft.job, own,
+                       draft.has_seen_matrix);
     if (pins_matrix(*draft.job) > pins_matrix(record.job())) own.puts.push_back({kPinsKey, ""});
     *record.mutable_job() = *draft.job;
     record.set_version(record.version() + 1);

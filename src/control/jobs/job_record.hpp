@@ -12,10 +12,11 @@
 namespace farsolve::control {
 
 struct Draft {
-  std::optional<pb::Job> job;  // as it is; the edit makes it what it should be
-  std::vector<Entry> guards;   // as they are
-  bool overrules = false;      // the job as it is, which belongs to a history that recovery has given up
-  Transaction also;            // writes that go with it
+  std::optional<pb::Job> job;   // as it is; the edit makes it what it should be
+  std::vector<Entry> guards;    // as they are
+  bool overrules = false;       // the job as it is, which belongs to a history that recovery has given up
+  bool has_seen_matrix = true;  // otherwise not even a new job says anything of its matrix's parts
+  Transaction also;             // writes that go with it
 };
 
 // The entry at kEpochKey. Throws Failure.

@@ -195,8 +195,8 @@ Matrix as_used_by(const pb::Job& job, Matrix matrix) {
   return with_patches(in_upload(std::move(matrix), upload_of(job.matrix())), patches_of(job));
 }
 
-void keep_matrix_in_step(const std::optional<pb::Job>& listed, const pb::Job& after,
-                         Transaction& transaction) {
+void keep_matrix_in_step(const std::optional<pb::Job>& listed, const pb::Job& after, Transaction& transaction,
+                         bool has_seen_matrix) {
   const pb::Job& before = listed ? *listed : pb::Job::default_instance();
   const std::string id = matrix_id_of(after);
   const bool moved = matrix_id_of(before) != id;
@@ -204,7 +204,7 @@ void keep_matrix_in_step(const std::optional<pb::Job>& listed, const pb::Job& af
   if (was && (moved || !is))
     transaction.erasures.push_back(KeyRange::only(use_key(matrix_id_of(before), after.id())));
   if (is && (moved || !same(was, is))) put_use(id, after.id(), *is, transaction);
-  if (!has_checked_matrix(before, after)) return;
+  if (!has_seen_matrix || !has_checked_matrix(before, after)) return;
   if (before.pin().unchecked() || before.takes_parts_again())
     transaction.erasures.push_back(KeyRange::only(eviction_key(id, upload_of(after.matrix()))));
   if (const auto record = record_by(after)) transaction.puts.push_back({record_key(id), encode(*record)});

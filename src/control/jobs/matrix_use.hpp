@@ -30,8 +30,8 @@ std::optional<pb::MatrixUse> use_of(const pb::Job& job);
 Matrix as_used_by(const pb::Job& job, Matrix matrix);
 
 // Adds the writes that go with this change of the job.
-void keep_matrix_in_step(const std::optional<pb::Job>& before, const pb::Job& after,
-                         Transaction& transaction);
+void keep_matrix_in_step(const std::optional<pb::Job>& before, const pb::Job& after, Transaction& transaction,
+                         bool has_seen_matrix = true);
 
 // Gives the jobs of an earlier data format, or of a restored table, their matrices and uses, and erases the
 // uses of jobs that are gone. Returns at once, with false, if they are known to agree. Waits in a fiber, and

@@ -16,6 +16,29 @@ namespace {
 // Reads from the voters, as a hint or with their confirmation.
 using Look = std::function<Outcome(const std::vector<Read>&)>;
 
+// Their values are times, as that of kServedAtKey is.
+constexpr Folder kHolds{"restoring/"};
+constexpr std::size_t kHoldsInAWrite = 100;
+
+// The x of a job that the table lacks is kept anyway.
+bool can_be_held(const BucketName& name) {
+  return name.kind == "matrix" || name.kind == "manifest" || name.kind == "patch" || name.kind == "rhs";
+}
+
+void change_holds(KeyValue& etcd, const std::vector<std::string>& buckets,
+                  const std::function<void(const std::string& key, Transaction&)>& change) {
+  std::vector<std::string> keys;
+  for (const std::string& bucket : buckets) {
+    if (can_be_held(parse_bucket_name(bucket).value_or(BucketName()))) keys.push_back(kHolds.key(bucket));
+  }
+  while (!keys.empty()) {
+    Transaction some;
+    for (std::size_t i = 0; i < kHoldsInAWrite && !keys.empty(); ++i)
+      change(keys.back(), some), keys.pop_back();
+    etcd.commit(some).value();
+  }
+}
+
 // A committed job of data format 2 lists no upload.
 bool is_of_dropped_upload(const BucketName& bucket, const pb::Job& job) {
   if (job.uploads().empty() && job.state() != pb::UPLOADING) return false;
@@ -113,7 +136,12 @@ Retention judge(const BucketName& name, const Look& look, const Settings& settin
     reads.insert(
         reads.end(),
         {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(name.job_id)}, {KeyRange::only(kServedAtKey)}});
+  if (can_be_held(name))
+    reads.push_back({KeyRange::only(kHolds.key(bucket_name(name.kind, name.job_id, name.upload)))});
   const Outcome seen = look(reads);
+  if (const auto held_at_s = can_be_held(name) ? served_at_in(seen.single(reads.size() - 1)) : std::nullopt;
+      held_at_s && time_for_expiry_s() < *held_at_s + settings.upload_expiry_s)
+    return Retention::keep;
   const auto record = decode<pb::JobRecord>(seen.single(0));
   if (!is_matrix) return of_job(name, record, look, settings);
   if (seen.single(1).value != kMatricesAgree)
@@ -137,6 +165,19 @@ std::vector<std::string> input_buckets(const pb::Job& job) {
       buckets.push_back(patch_bucket(job.matrix(), patch_number(job.id(), upload.number())));
   }
   return buckets;
+}
+
+void hold_buckets(KeyValue& etcd, const std::vector<std::string>& buckets) {
+  const std::string time = fmt::format("{:.3f}", this_runtime().cluster_time_s());
+  change_holds(etcd, buckets, [&](const std::string& key, Transaction& write) {
+    write.puts.push_back({key, time});
+  });
+}
+
+void release_buckets(KeyValue& etcd, const std::vector<std::string>& buckets) {
+  change_holds(etcd, buckets, [](const std::string& key, Transaction& write) {
+    write.erasures.push_back(KeyRange::only(key));
+  });
 }
 
 Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const Settings& settings,

@@ -17,6 +17,11 @@ inline bool keeps_rhs_with_result(const pb::Job& job) {
   return job.has_scales() && job.state() == pb::SOLVED;
 }
 
+// A restore holds the buckets that it fills, since no job needs them yet. A hold ends by itself once it has
+// not been renewed for upload_expiry_s. These wait in a fiber, and throw Failure.
+void hold_buckets(KeyValue& etcd, const std::vector<std::string>& buckets);
+void release_buckets(KeyValue& etcd, const std::vector<std::string>& buckets);
+
 // The store's policy, from the job table. `etcd` is Generations::believed(). Waits in a fiber.
 //
 //   rhs, snapshot      kept until the job ends, but a snapshot is a cache while the job's x lacks room

@@ -38,8 +38,9 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
       pattern == "/v1/line")
     return false;
   if (request.method != "GET") return true;
-  return reply && (pattern.ends_with("/result") || pattern.ends_with("/scales") ||
-                   pattern.ends_with("/timeline") || pattern == "/v1/audit");
+  return reply &&
+         (pattern.ends_with("/result") || pattern.ends_with("/scales") || pattern.ends_with("/timeline") ||
+          pattern == "/v1/audit" || pattern.starts_with("/v1/backup/"));
 }
 
 AuditLog::Event event_of(const HttpRequest& request, std::string asked, const Result<HttpReply>& reply) {
@@ -111,6 +112,13 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"POST", "/v1/recovery", &Api::recover, Access::admin},
     {"POST", "/v1/upgrade", &Api::upgrade, Access::admin},
     {"GET", "/v1/doctor", &Api::doctor, Access::admin},
+    {"GET", "/v1/backup/users", &Api::save_users, Access::admin},
+    {"POST", "/v1/backup/users", &Api::restore_users, Access::admin},
+    {"GET", "/v1/backup/jobs", &Api::save_jobs, Access::admin},
+    {"POST", "/v1/backup/jobs", &Api::restore_saved_job, Access::admin},
+    {"GET", "/v1/backup/matrix", &Api::save_matrix_blocks, Access::admin},
+    {"GET", "/v1/backup/blocks/{bucket}/{part}", &Api::save_block, Access::admin},
+    {"PUT", "/v1/backup/blocks/{bucket}/{part}", &Api::restore_saved_block, Access::admin},
     {"GET", "/v1/jobs", &Api::list},
     {"PUT", "/v1/jobs/{id}", &Api::create},
     {"GET", "/v1/jobs/{id}", &Api::status},

@@ -119,6 +119,15 @@ class Api {
   HttpReply describe_user(const std::string& name);
   void check_user_exists(const std::string& name);
 
+  // In backup_routes.cpp.
+  HttpReply save_users(const HttpRequest&);
+  HttpReply save_jobs(const HttpRequest&);
+  HttpReply save_matrix_blocks(const HttpRequest&);
+  HttpReply save_block(const HttpRequest&);
+  HttpReply restore_users(const HttpRequest&);
+  HttpReply restore_saved_job(const HttpRequest&);
+  HttpReply restore_saved_block(const HttpRequest&);
+
   // In overview_routes.cpp.
   HttpReply dashboard(const HttpRequest&);
   HttpReply cluster_overview(const HttpRequest&);

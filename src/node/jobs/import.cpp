@@ -41,19 +41,6 @@ bool is_same_job(const pb::Job& one, const pb::Job& other) {
   return one.timing().created_at_s() == other.timing().created_at_s();
 }
 
-bool only_adds_to(const pb::Job& own, const pb::Job& imported) {
-  const bool takes_nothing =
-      imported.state() == pb::QUEUED || imported.state() == pb::SOLVED || imported.state() == own.state();
-  return takes_nothing && is_same_job(own, imported) && continues(imported, own);
-}
-
-std::vector<store::BlockId> blocks_of(const pb::Blob& blob) {
-  std::vector<store::BlockId> blocks;
-  for (const Digest& digest : blob.digests())
-    blocks.push_back({blob.bucket(), blob.first_index() + std::ssize(blocks), digest});
-  return blocks;
-}
-
 // The same at every import.
 std::string new_id_of(const pb::Job& rival) {
   std::string stem = rival.id().substr(0, kLongestStem);
@@ -98,6 +85,34 @@ double end_without_absence_s(pb::Job job, const pb::Pin& pin, double served_at_s
 }
 
 }  // namespace
+
+bool only_adds_to(const pb::Job& own, const pb::Job& imported) {
+  const bool takes_nothing =
+      imported.state() == pb::QUEUED || imported.state() == pb::SOLVED || imported.state() == own.state();
+  return takes_nothing && is_same_job(own, imported) && continues(imported, own);
+}
+
+std::vector<store::BlockId> blocks_of(const pb::Blob& blob) {
+  std::vector<store::BlockId> blocks;
+  for (const Digest& digest : blob.digests())
+    blocks.push_back({blob.bucket(), blob.first_index() + std::ssize(blocks), digest});
+  return blocks;
+}
+
+// Its x and b would go with the job that has its old id. Its matrix stays for whichever job uses it.
+pb::Job as_kept_aside(pb::Job rival) {
+  rival.set_id(new_id_of(rival));
+  rival.set_user(kFirstAdmin);
+  rival.clear_group();
+  for (pb::Attempt& attempt : *rival.mutable_attempts()) attempt.clear_saved_factors();
+  const auto move = [&](pb::Blob& blob) {
+    if (const auto name = parse_bucket_name(blob.bucket()))
+      blob.set_bucket(bucket_name(name->kind, rival.id(), name->upload));
+  };
+  if (rival.has_result()) move(*rival.mutable_result());
+  if (rival.has_rhs()) move(*rival.mutable_rhs());
+  return rival;
+}
 
 bool is_id_of_imported_rival(const std::string& id) {
   const std::size_t mark = id.rfind(kMark);
@@ -248,7 +263,7 @@ std::vector<StoredRecord> Import::set_rivals_aside() {
       if (rival.state() == pb::DELETED || rival.input_digest().empty()) continue;
       const std::string id = new_id_of(rival);
       if (!is_taken(id)) {
-        const auto copy = copy_of(rival, id);
+        const auto copy = copy_of(rival);
         if (!copy) continue;
         records.push_back(write_record(store_, inheritance_, *copy, stage_of(copy->state())));
       }
@@ -268,26 +283,20 @@ bool Import::is_taken(const std::string& id) {
   return !blocks.empty();
 }
 
-// Its x and b would go with the job that has its old id. Its matrix stays for whichever job uses it.
 // Nothing if its x is on workers that have yet to be imported.
-std::optional<pb::Job> Import::copy_of(pb::Job rival, const std::string& id) {
-  rival.set_id(id);
-  rival.set_user(kFirstAdmin);
-  rival.clear_group();
-  for (pb::Attempt& attempt : *rival.mutable_attempts()) attempt.clear_saved_factors();
-  if (rival.has_result() && !copy_to(id, *rival.mutable_result())) return std::nullopt;
-  if (control::has_ended(rival.state()) && !rival.has_scales()) return rival;
-  return copy_to(id, *rival.mutable_rhs()) || control::has_ended(rival.state()) ? std::optional(rival)
-                                                                                : std::nullopt;
+std::optional<pb::Job> Import::copy_of(const pb::Job& rival) {
+  const pb::Job copy = as_kept_aside(rival);
+  if (rival.has_result() && !copy_to(copy.result().bucket(), rival.result())) return std::nullopt;
+  if (control::has_ended(rival.state()) && !rival.has_scales()) return copy;
+  return copy_to(copy.rhs().bucket(), rival.rhs()) || control::has_ended(rival.state()) ? std::optional(copy)
+                                                                                        : std::nullopt;
 }
 
-bool Import::copy_to(const std::string& id, pb::Blob& blob) {
-  const auto name = parse_bucket_name(blob.bucket());
-  if (!name || !is_readable(blob)) return false;
+bool Import::copy_to(const std::string& bucket, const pb::Blob& blob) {
+  if (!is_readable(blob)) return false;
   const std::vector<store::BlockId> blocks = blocks_of(blob);
-  blob.set_bucket(bucket_name(name->kind, id, name->upload));
   for_each_index(std::ssize(blocks), kBlocksAtOnce, [&](Index i) {
-    store_.put({blob.bucket(), blocks[i].index, blocks[i].digest}, store_.get(blocks[i]).value()).value();
+    store_.put({bucket, blocks[i].index, blocks[i].digest}, store_.get(blocks[i]).value()).value();
   }).value();
   return true;
 }

@@ -10,6 +10,11 @@ namespace farsolve::node {
 StoredRecord write_record(store::Store& store, const control::Inheritance& inheritance, const pb::Job& job,
                           Index index);
 
+std::vector<store::BlockId> blocks_of(const pb::Blob& blob);
+// Whether the imported record may take the place of the cluster's own.
+bool only_adds_to(const pb::Job& own, const pb::Job& imported);
+// Under a new id of the first admin's, to whose buckets its x and b have yet to be copied.
+pb::Job as_kept_aside(pb::Job rival);
 bool is_id_of_imported_rival(const std::string& id);
 
 // What `recover --import` makes of the records that no root lists. The invariants:
@@ -44,8 +49,8 @@ class Import {
                     std::vector<StoredRecord>& counted);
   bool is_void(const pb::Job& job, std::span<const StoredRecord> unheard, const std::optional<pb::Job>& own);
   bool is_readable(const pb::Blob& blob);
-  std::optional<pb::Job> copy_of(pb::Job rival, const std::string& id);
-  bool copy_to(const std::string& id, pb::Blob& blob);
+  std::optional<pb::Job> copy_of(const pb::Job& rival);
+  bool copy_to(const std::string& bucket, const pb::Blob& blob);
   bool is_taken(const std::string& id);
 
   store::Store& store_;

@@ -30,7 +30,8 @@ constexpr Seconds kSharesTriedAgainAfter{10};
 using control::needs_record;
 using control::state_to_record;
 
-// The same bytes whoever writes it, and whenever.
+}  // namespace
+
 pb::Job record_of(pb::Job job) {
   job.clear_shared_with(), job.clear_suspended_readers(), job.clear_pin();  // they have records of their own
   if (job.state() == pb::RUNNING || job.state() == pb::QUEUED) {
@@ -67,8 +68,6 @@ pb::Job record_of(pb::Job job) {
   job.set_recorded_state(job.state());
   return job;
 }
-
-}  // namespace
 
 std::optional<store::BlockId> record_on_file(const pb::Job& job) {
   if (job.recorded_state() == pb::UPLOADING) return std::nullopt;

@@ -17,6 +17,8 @@
 
 namespace farsolve::node {
 
+// The same bytes whoever writes it, and whenever.
+pb::Job record_of(pb::Job job);
 // The bucket and index of the latest record that the job table knows to be in the store.
 std::optional<store::BlockId> record_on_file(const pb::Job& job);
 

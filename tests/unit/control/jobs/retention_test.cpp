@@ -43,6 +43,27 @@ class RetentionPolicy : public testing::Test {
   Cluster cluster;
 };
 
+TEST_F(RetentionPolicy, KeepsWhatARestoreHoldsUntilItIsReleasedOrLeftAlone) {
+  cluster.run([&] {
+    const auto kinds = {"matrix", "manifest", "rhs"};
+    std::vector<std::string> buckets;
+    for (const char* kind : kinds) buckets.push_back(bucket_name(kind, "j"));
+    const auto change = [&](auto holds) {
+      cluster.on("b1", [&](Worker& worker) { return capture([&] { holds(worker.jobs.etcd(), buckets); }); })
+          .value();
+    };
+    const auto expect = [&](Retention retention) {
+      for (const char* kind : kinds) EXPECT_EQ(of(kind, "j"), retention) << kind;
+    };
+    change(hold_buckets), expect(Retention::keep);
+    EXPECT_EQ(of("matrix", "other"), Retention::drop);
+    change(release_buckets), expect(Retention::drop);
+    cluster.settings.upload_expiry_s = 30;
+    change(hold_buckets), sleep_for(Seconds(20)), expect(Retention::keep);
+    sleep_for(Seconds(20)), expect(Retention::drop);
+  });
+}
+
 TEST_F(RetentionPolicy, FollowsAJobThroughItsLife) {
   cluster.run([&] {
     solve("j");

@@ -1,0 +1,231 @@
+"""`backup` and `restore`: what comes back, what never does, and commands that are killed half-way."""
+
+import copy
+import shutil
+import stat
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import test_computed as computed
+from common import BAD_INPUT, NO_SUCH_JOB, NOT_ALLOWED, TAKEN, UNAVAILABLE, Example, NewCluster, new_id
+from tap import Tap
+
+from farsolve_lab import Cluster, System, holds, wait_until
+from farsolve_lab.command import Running, farsolve
+
+
+@contextmanager
+def stuck(cluster: Cluster, folder: Path, at: Callable[[str], bool], *words: object) -> Iterator[Running]:
+    """Starts the command. Its requests pass but for those `at` which it sticks until the block ends."""
+    reached, go_on = threading.Event(), threading.Event()
+
+    def stick(path: str, body: bytes) -> str:
+        if at(path):
+            reached.set()
+            go_on.wait()
+        return path
+
+    tap = Tap(cluster, folder)
+    tap.redirect = stick
+    threading.Thread(target=tap.serve_forever, daemon=True).start()
+    tapped = copy.copy(cluster)
+    tapped.config = tap.config
+    command = tapped.start(*words, via="tap", json=True)
+    try:
+        wait_until(lambda: reached.is_set() or command.done, "the command to get half-way")
+        assert not command.done, command.wait()
+        yield command
+        go_on.set()
+        wait_until(lambda: command.done, "the command to end")
+    finally:
+        go_on.set()
+        command.kill()
+        tap.shutdown()
+
+
+def block_of(kind: str, job_id: str, part: int) -> Callable[[str], bool]:
+    return lambda path: f"/blocks/{kind}.{job_id.encode().hex()}" in path and f"/{part}?" in path
+
+
+def x_of(user: Cluster, job_id: str, folder: Path) -> bytes:
+    user.ask("result", job_id, "-o", folder / "again.npy")
+    return (folder / "again.npy").read_bytes()
+
+
+def test_every_kind_of_job_comes_back_in_an_empty_cluster_though_both_commands_are_killed(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    old, folder = new_cluster(workers=4), scratch / "backup"
+    ended, pinned, raw, coded = (example("dam", n, seed=n) for n in (90, 120, 300, 600))
+    alice, _ = old.add_user("alice", admin=True), old.add_user("bob")
+    old.ask("user", "remove", "bob")
+    old.add_user("carol")
+    alice.solve(ended, id="ended")
+    alice.ask("share", "ended", "carol")
+    old.solve(pinned, id="pinned", keep="1h")
+    old.solve(ended, id="deleted")
+    old.ask("delete", "deleted")
+    a = np.load(raw.a)
+    a[5] *= 2
+    patched = System.of(scratch / "patched", a, np.load(raw.b))
+    np.save(scratch / "I.npy", [5]), np.save(scratch / "R.npy", a[[5]])
+    unfinished = {"raw": raw, "coded": coded, "patched": patched}
+    old.solve(raw, id="base")
+    for job_id in (*unfinished, "model"):
+        holds.hold(job_id, "loading")
+    old.submit(raw, id="raw")
+    old.submit(coded, id="coded", coding="coded")
+    old.ask("submit", "--rows", scratch / "I.npy", scratch / "R.npy", raw.b, matrix_of="base", id="patched")
+    assert computed.commit(old, "model", "100 real").status == 200
+
+    with stuck(old, scratch, block_of("matrix", "raw", 7), "backup", folder, "--pinned") as first:
+        assert old.run("backup", folder).code == TAKEN
+        first.kill()
+    assert not folder.exists()
+    assert farsolve("restore", scratch / "backup.partial", check=True).code == BAD_INPUT
+    saved = old.ask("backup", folder, pinned=True)
+    assert [saved[key] for key in ("users", "results", "unfinished", "pinned", "deleted")] == [3, 3, 4, 1, 1]
+    assert not (scratch / "backup.partial").exists()
+    assert all(stat.S_IMODE(path.stat().st_mode) & 0o77 == 0 for path in (folder, *folder.iterdir()))
+    old.solve(ended, id="later")
+    x = x_of(alice, "ended", scratch)
+    old.down()
+    holds.release_all()
+
+    new = new_cluster(workers=5)
+    with stuck(new, scratch, block_of("matrix", "coded", 0), "restore", folder) as first:
+        first.kill()
+    assert new.run("status", "coded").code == NO_SUCH_JOB
+    assert new.status("pinned")["state"] == "solved"
+    report = new.run("restore", folder).checked().stdout
+    assert "coded, model, patched\n" in report and "ids from after that are unknown" in report
+    again = new.ask("restore", folder)
+    assert (again["added"], again["known"], again["conflicts"]) == (0, 7, [])
+
+    # All that it has confirmed outlives the voters and a minority of the workers.
+    struck = new.voters()
+    new.wipe(*struck)
+    new.restart(*struck)
+    wait_until(lambda: new.run("status", "pinned", timeout=5).code == 0, "the cluster to serve")
+    new.kill(*new.workers()[-2:])
+    for job_id, system in unfinished.items():
+        new.finish(job_id, system)
+    computed.check(new, "model", computed.matrix(100), computed.own_rhs(100))
+    assert new.status("coded")["matrix"]["coded"] and new.status("pinned")["matrix"]["pinned"]
+    new.ask("solve", pinned.b, "-o", pinned.x, matrix_of="pinned")
+    pinned.check()
+    assert new.run("status", "later").code == NO_SUCH_JOB
+    assert new.run("submit", raw.a, raw.b, id="deleted").code == TAKEN
+
+    users = {user["name"]: user for user in new.request("GET", "/v1/users").json["users"]}
+    assert users.keys() == {"admin", "alice", "carol"}
+    assert not users["alice"]["tokens"] and not users["alice"]["admin"]
+    assert new.request("GET", "/v1/me", token=alice.token).status == 401
+    assert new.run("user", "add", "bob", output=scratch / "bob.toml").code == TAKEN
+    alice = copy.copy(new)
+    alice.config = scratch / "alice.toml"
+    new.ask("token", "add", "alice", output=alice.config)
+    assert x_of(alice, "ended", scratch) == x
+    job = alice.status("ended")
+    assert not job["shared_with"] and not job["matrix"]["stored"]
+
+
+def test_a_restore_only_adds(new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    cluster, early, late = new_cluster(workers=4), scratch / "early", scratch / "late"
+    system, other = example("dam", 100), example("dam", 100, seed=2)
+    ids = ("ends", "cancelled", "deleted", "taken", "open")
+    cluster.add_user("dave")
+    for job_id in ids:
+        holds.hold(job_id, "loading")
+        cluster.submit(system, id=job_id)
+    assert cluster.ask("backup", early)["unfinished"] == len(ids)
+
+    # A job that is deleted under the backup's hands is saved as deleted.
+    def asks_for_its_matrix(path: str) -> bool:
+        return "/v1/backup/matrix?id=deleted" in path
+
+    with stuck(cluster, scratch, asks_for_its_matrix, "backup", scratch / "during") as during:
+        cluster.ask("delete", "deleted")
+    assert [during.wait().checked().json[key] for key in ("unfinished", "deleted")] == [len(ids) - 1, 1]
+    cluster.run("cancel", "cancelled")
+    cluster.ask("user", "remove", "dave")
+    holds.release_all()
+    results = {job_id: cluster.finish(job_id, system)["result_sha256"] for job_id in ("ends", "taken", "open")}
+    outcome = cluster.ask("restore", early)
+    assert [outcome[key] for key in ("added", "known", "deleted", "added_users")] == [0, 4, 1, []]
+    assert cluster.status("ends")["result_sha256"] == results["ends"]
+    assert cluster.status("cancelled")["state"] == "cancelled"
+    assert cluster.run("status", "deleted").code == NO_SUCH_JOB
+    cluster.ask("backup", late)
+    cluster.down()
+
+    new = new_cluster(workers=4)
+    own = new.solve(other, id="taken")["result_sha256"]
+    assert new.request("PUT", "/v1/jobs/open", {"n": 100}).status == 200
+    holds.hold("ends", "loading")
+    refused = new.run("restore", early, json=True)
+    assert refused.code == TAKEN and refused.json["left_out"] == ["open"]
+    assert refused.json["run_again"] == ["cancelled", "deleted", "ends"]
+    new.finish(refused.json["conflicts"][0]["kept_as"], system)
+    new.ask("delete", "cancelled")
+
+    # The later backup gives a job that runs again its first result, and ends no other.
+    outcome = new.run("restore", late, json=True).json
+    assert (outcome["added"], outcome["deleted"]) == (1, 1)
+    assert new.finish("ends", system)["result_sha256"] == results["ends"]
+    assert new.finish("taken", other)["result_sha256"] == own
+    assert new.finish(outcome["conflicts"][0]["kept_as"], system)["result_sha256"] == results["taken"]
+    new.finish("deleted", system)
+    assert new.run("status", "cancelled").code == NO_SUCH_JOB
+
+
+def test_a_result_that_is_lost_fails_a_backup_and_comes_back_from_one(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    cluster, system = new_cluster(workers=3), example("dam", 100)
+    cluster.solve(system, id="lost")
+    cluster.ask("backup", scratch / "before")
+    cluster.wipe(*cluster.workers())
+    cluster.restart(*cluster.workers())
+    wait_until(lambda: cluster.run("solve", system.a, system.b, "-o", system.x, id="next").code == 0,
+               "the cluster to serve")
+    failed = cluster.run("backup", scratch / "after")
+    assert failed.code == UNAVAILABLE and "job lost" in failed.stderr and not list(scratch.glob("after*"))
+    assert cluster.ask("restore", scratch / "before")["known"] == 1
+    system.x.unlink()
+    cluster.finish("lost", system)
+
+
+def test_strangers_and_bad_folders_are_refused(new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    cluster, folder = new_cluster(workers=3), scratch / "backup"
+    cluster.solve(example("dam", 50), id="job")
+    cluster.ask("backup", f"{folder}/")
+    user = cluster.add_user("u" + new_id()[:8])
+    assert user.run("backup", scratch / "theirs").code == user.run("restore", folder).code == NOT_ALLOWED
+    assert not list(scratch.glob("theirs*"))
+    block = f"/v1/backup/blocks/result.{b'job'.hex()}/0?name={64 * '0'}"
+    routes = [("GET", "/v1/backup/matrix?id=job"), ("GET", block), ("PUT", block),
+              *((method, f"/v1/backup/{what}") for method in ("GET", "POST") for what in ("users", "jobs"))]
+    for method, path in routes:
+        assert user.request(method, path).status == 403
+    for method, path in (("PUT", block), ("PUT", block.replace("result", "record")), ("POST", "/v1/backup/jobs"),
+                         ("POST", "/v1/backup/users")):
+        assert cluster.request(method, path, b"\xff").status == 400
+
+    (scratch / "other.partial").mkdir()
+    (scratch / "other.partial/notes").touch()
+    for wrong in (folder, scratch / "no/such", scratch / "other", ""):
+        assert cluster.run("backup", wrong).code == BAD_INPUT
+    assert (scratch / "other.partial/notes").exists()
+    assert cluster.run("restore", scratch / "absent").code == cluster.run("restore", scratch).code == BAD_INPUT
+
+    assert farsolve("restore", folder, check=True).code == 0
+    cluster.ask("delete", "job")
+    for name in ("index", "blocks"):
+        whole = (folder / name).read_bytes()
+        for damaged in (whole[:-1], whole[:99] + bytes([whole[99] ^ 1]) + whole[100:]):
+            shutil.copytree(folder, scratch / "damaged", dirs_exist_ok=True)
+            (scratch / "damaged" / name).write_bytes(damaged)
+            refused = cluster.run("restore", scratch / "damaged")
+            assert refused.code == BAD_INPUT and "is damaged" in refused.stderr
