@@ -1,6 +1,6 @@
-# Compiles the files of web/ into the node, as kWebFiles. CMake runs again when one of them changes.
+# Compiles the files of web/ and the runbook into the node, as kWebFiles. CMake runs again when one of them changes.
 file(GLOB web_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*.html ${PROJECT_SOURCE_DIR}/web/*.css
-     ${PROJECT_SOURCE_DIR}/web/*.js ${PROJECT_SOURCE_DIR}/web/*.svg)
+     ${PROJECT_SOURCE_DIR}/web/*.js ${PROJECT_SOURCE_DIR}/web/*.svg ${PROJECT_SOURCE_DIR}/docs/runbook.md)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${web_files})
 
 set(web_entries "")

@@ -1439,6 +1439,9 @@ components:
             queued: {type: number}
             solve: {type: number}
             load: {type: number}
+            order: {type: number, description: "Of load, in the last attempt, if that is low-rank. So are the next two."}
+            compress: {type: number}
+            skeleton: {type: number}
             factor: {type: number}
             refine: {type: number}
         wan_rounds: {type: integer}
@@ -1569,6 +1572,7 @@ components:
         seen_by: {type: string}
         quorum: {type: boolean}
         reason: {type: string, description: Why no jobs run.}
+        recovering: {type: boolean, description: As in Cluster.}
         coordinator: {type: string}
         needed_sites: {type: integer, description: "With a live voter, for a quorum."}
         protection: {type: object, nullable: true, description: As in Cluster.}

@@ -2,31 +2,37 @@
 
 import {html} from "./dom.js";
 import {bytes, clock, count, duration, percent, plural} from "./format.js";
-import {TROUBLES} from "./parts.js";
+import {advice, TROUBLES} from "./parts.js";
 
 const STALE_AFTER_S = 7;
 const DISK_WARNING = 0.9;
 const MEMORY_WARNING = 0.95;
+const WORKER_ALERTS = {down: "FarsolveWorkersDown", straggling: "FarsolveStragglers", draining: "retire-a-worker"};
 
 const allWorkers = (cluster) => cluster.sites.flatMap((site) => site.workers);
 const inState = (things, state) => things.filter((thing) => thing.state === state).length;
 
-function tile(name, tone, value, detail) {
+// `alert` is the runbook's section for a tile that is not well.
+function tile(name, tone, value, detail, alert) {
   const sign = {good: "✓", warn: "!", bad: "✕"}[tone];
   return html("section", {class: `card tile ${name.toLowerCase()} is-${tone}`},
     html("h2", name, sign && html("span.sign", {role: "img", "aria-label": tone}, sign)),
-    html("div.value", value), html("div.muted", detail));
+    html("div.value", value), html("div.muted", detail), ["warn", "bad"].includes(tone) && advice(alert));
 }
+
+const alertWithoutQuorum = (cluster) => (cluster.recovering ? "FarsolveAwaitsRecovery" : "FarsolveNoQuorum");
 
 function quorumTile(cluster) {
   const voters = cluster.sites.flatMap((site) => site.voters);
   const live = voters.filter((voter) => voter.live).length;
   const sites = cluster.sites.filter((site) => site.voters.some((voter) => voter.live)).length;
   const detail = `${live} of ${voters.length} voters, in ${sites} of ${plural(cluster.sites.length, "site")}`;
-  if (!cluster.quorum) return tile("Quorum", "bad", "Lost", detail);
+  if (!cluster.quorum) return tile("Quorum", "bad", "Lost", detail, alertWithoutQuorum(cluster));
   if (live === voters.length) return tile("Quorum", "good", "Held", detail);
   const spare = sites > cluster.needed_sites && 2 * (live - 1) > voters.length;
-  return tile("Quorum", "warn", spare ? "Held" : "Barely held", detail);
+  const alert = sites < cluster.sites.filter((site) => site.voters.length > 0).length ? "FarsolveSiteDown" :
+    spare ? "FarsolveVoterDown" : "FarsolveNoVoterToSpare";
+  return tile("Quorum", "warn", spare ? "Held" : "Barely held", detail, alert);
 }
 
 function workersTile(cluster) {
@@ -35,17 +41,20 @@ function workersTile(cluster) {
   const troubles = TROUBLES.filter((state) => inState(workers, state) > 0);
   const detail = troubles.map((state) => `${count(inState(workers, state))} ${state}`).join(", ");
   return tile("Workers", troubles.length > 0 ? "warn" : "good",
-    `${count(workers.length - inState(workers, "down"))} of ${count(workers.length)} live`, detail || "no stragglers");
+    `${count(workers.length - inState(workers, "down"))} of ${count(workers.length)} live`, detail || "no stragglers",
+    WORKER_ALERTS[troubles[0]]);
 }
 
 function protectionTile({protection, quorum}) {
   if (!protection || !quorum) return tile("Protection", "unknown", "Unknown", "the store cannot be checked from here");
   const {blocks, unreadable, under_protected: inRepair, tolerance, wanted_tolerance: wanted} = protection;
-  if (unreadable > 0) return tile("Protection", "bad", `${count(unreadable)} unreadable`, `and ${plural(blocks, "readable block")}`);
+  if (unreadable > 0) {
+    return tile("Protection", "bad", `${count(unreadable)} unreadable`, `and ${plural(blocks, "readable block")}`, "FarsolveBlocksUnreadable");
+  }
   const early = protection.unacknowledged_jobs > 0 ? `, but for ${plural(protection.unacknowledged_jobs, "unacknowledged job")}` : "";
   const margin = `the data outlives any ${plural(tolerance, "worker")}${early}`;
   if (inRepair > 0 || tolerance < wanted) {
-    return tile("Protection", "warn", inRepair > 0 ? `${count(inRepair)} in repair` : "Reduced", margin);
+    return tile("Protection", "warn", inRepair > 0 ? `${count(inRepair)} in repair` : "Reduced", margin, "FarsolveRepairIsLate");
   }
   if (!protection.complete) return tile("Protection", "unknown", "Counting", `${plural(blocks, "block")} so far`);
   return tile("Protection", "good", "Full", margin);
@@ -55,7 +64,7 @@ function diskTile(cluster) {
   const {total_bytes: total, free_bytes: free} = cluster.disk;
   const fullest = Math.max(0, ...allWorkers(cluster).map((worker) => (worker.state !== "down" && worker.disk_used) || 0));
   const tone = !cluster.quorum ? "unknown" : fullest > DISK_WARNING ? "warn" : "good";
-  return tile("Disk", tone, `${bytes(free)} free`, `of ${bytes(total)}; the fullest is at ${percent(fullest)}`);
+  return tile("Disk", tone, `${bytes(free)} free`, `of ${bytes(total)}; the fullest is at ${percent(fullest)}`, "FarsolveDiskFilling");
 }
 
 function memoryTile(resources) {
@@ -64,13 +73,15 @@ function memoryTile(resources) {
   const sum = (key) => workers.reduce((total, worker) => total + worker[key], 0);
   const fullest = Math.max(...workers.map((worker) => worker.used_bytes / worker.total_bytes));
   return tile("Memory", fullest > MEMORY_WARNING ? "warn" : "good", `${bytes(sum("used_bytes"))} used`,
-    `of ${bytes(sum("total_bytes"))}; the fullest is at ${percent(fullest)}`);
+    `of ${bytes(sum("total_bytes"))}; the fullest is at ${percent(fullest)}`, "memory-is-short");
 }
 
 function jobsTile(jobs) {
   if (!jobs) return tile("Jobs", "unknown", "Unknown", "the queue cannot be read from here");
   const lines = jobs.unfinished;
-  if (inState(lines, "paused") > 0) return tile("Jobs", "bad", `${inState(lines, "paused")} paused`, "each one's reason says what it waits for");
+  if (inState(lines, "paused") > 0) {
+    return tile("Jobs", "bad", `${inState(lines, "paused")} paused`, "each one's reason says what it waits for", "FarsolveJobPaused");
+  }
   const last = Math.max(0, ...lines.map((job) => job.estimated_finish_s ?? 0));
   const waiting = `${inState(lines, "queued")}${jobs.unlisted > 0 ? "+" : ""} queued`;
   return tile("Jobs", "plain", `${inState(lines, "running")} running`,
@@ -102,8 +113,9 @@ export function warnings(known) {
   }
   if (!cluster.quorum) {
     return html("p.warning.is-bad", html("strong", `${cluster.seen_by} has no quorum. `),
-      `${cluster.reason} Workers and jobs are shown as last known. `, elsewhere(cluster));
+      `${cluster.reason} Workers and jobs are shown as last known. `, advice(alertWithoutQuorum(cluster)), " ", elsewhere(cluster));
   }
   return jobs?.age_s > STALE_AFTER_S &&
-    html("p.warning.is-warn", `The voters are slow to answer. The jobs are shown as they were ${duration(jobs.age_s)} ago.`);
+    html("p.warning.is-warn", `The voters are slow to answer. The jobs are shown as they were ${duration(jobs.age_s)} ago. `,
+      advice("a-link-or-a-disk-is-bad"));
 }

@@ -2,7 +2,7 @@
 
 import {html} from "./dom.js";
 import {bytes, percent} from "./format.js";
-import {card, nothing} from "./parts.js";
+import {advice, card, nothing} from "./parts.js";
 
 const rate = (thing) => `${bytes(thing.bytes_per_s)}/s`;
 
@@ -26,13 +26,14 @@ export function linksCard(cluster, resources) {
   const links = resources?.links ?? [];
   const cell = (from, to) => linkCell(...[links, cluster.links].map((all) => all?.find((link) => link.from === from && link.to === to)));
   const row = (from) => html("tr", html("td", from), sites.map((to) => cell(from, to)));
-  return card("links", "Links", "round trip, and traffic now", links.length === 0 ? nothing("They have not been measured yet.") :
+  const hasTrouble = links.some((link) => link.round_trip_s === null) || cluster.links?.some((link) => link.state !== "good");
+  return card("links", "Links", hasTrouble ? advice("a-link-or-a-disk-is-bad") : "round trip, and traffic now", links.length === 0 ? nothing("They have not been measured yet.") :
     html("div.scroller", html("table", html("thead", html("tr", html("th", "from ↓"), sites.map((site) => html("th.number", site)))),
       html("tbody", sites.map(row)))));
 }
 
 export function hindrances(cluster, site) {
   const disks = (cluster.slow_disks ?? []).filter((disk) => site.workers.some((worker) => worker.name === disk.worker));
-  return [cluster.flapping_sites?.includes(site.name) && html("div.trouble.is-warn", "keeps losing its links"),
-    disks.map((disk) => html("div.trouble.is-warn", `${disk.worker} has a slow disk, at ${rate(disk)}`))];
+  return [cluster.flapping_sites?.includes(site.name) && html("div.trouble.is-warn", advice("a-link-or-a-disk-is-bad", "keeps losing its links")),
+    disks.map((disk) => html("div.trouble.is-warn", advice("a-link-or-a-disk-is-bad", `${disk.worker} has a slow disk, at ${rate(disk)}`)))];
 }

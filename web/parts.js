@@ -11,6 +11,10 @@ export const groupLink = (name) => searchLink(`group:${name}`);
 export const workersLink = (filter) => `#/workers/${encodeURIComponent(filter)}`;
 export const hasEnded = (job) => ["solved", "failed", "cancelled"].includes(job.state);
 
+// To the runbook's section of that name.
+export const advice = (section, words = "What to do") =>
+  html("a.advice", {href: `/web/runbook.html#${section.toLowerCase()}`, target: "runbook"}, words);
+
 export const badge = (state, label = state) => html("span", {class: `badge ${state}`}, label);
 export const nothing = (sentence) => html("p.nothing", sentence);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include "cli/time_report.hpp"
+
 namespace farsolve::cli {
 namespace {
 
@@ -135,6 +137,7 @@ std::string answer_report(const Json& job) {
                                     seconds.value("acknowledged", Json()).is_number()
                                         ? "acknowledged after " + took("acknowledged")
                                         : "not acknowledged yet")) +
+         time_report(job) +
          line("between sites", fmt::format("{} to upload; {} and {} rounds to solve", sent("upload"),
                                            sent("solve"), text(job, "wan_rounds"))) +
          line("result sha256", text(job, "result_sha256"));
@@ -234,6 +237,7 @@ std::string job_report(const Json& job) {
   if (state == "uploading" || state == "running" || state == "paused")
     report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);
+  if (state == "failed") report += time_report(job);
   report += attempts_report(job);
   for (const Json& recovery : job.at("recoveries")) report += line("recovery", recovery_summary(recovery));
   return report;

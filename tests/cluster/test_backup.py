@@ -57,7 +57,7 @@ def x_of(user: Cluster, job_id: str, folder: Path) -> bytes:
 
 def test_every_kind_of_job_comes_back_in_an_empty_cluster_though_both_commands_are_killed(
         new_cluster: NewCluster, example: Example, scratch: Path) -> None:
-    old, folder = new_cluster(workers=4), scratch / "backup"
+    old, folder = new_cluster(workers=4, rtt_ms=0), scratch / "backup"
     ended, pinned, raw, coded = (example("dam", n, seed=n) for n in (90, 120, 300, 600))
     alice, _ = old.add_user("alice", admin=True), old.add_user("bob")
     old.ask("user", "remove", "bob")
@@ -94,7 +94,7 @@ def test_every_kind_of_job_comes_back_in_an_empty_cluster_though_both_commands_a
     old.down()
     holds.release_all()
 
-    new = new_cluster(workers=5)
+    new = new_cluster(workers=5, rtt_ms=0)
     with stuck(new, scratch, block_of("matrix", "coded", 0), "restore", folder) as first:
         first.kill()
     assert new.run("status", "coded").code == NO_SUCH_JOB
@@ -133,7 +133,7 @@ def test_every_kind_of_job_comes_back_in_an_empty_cluster_though_both_commands_a
 
 
 def test_a_restore_only_adds(new_cluster: NewCluster, example: Example, scratch: Path) -> None:
-    cluster, early, late = new_cluster(workers=4), scratch / "early", scratch / "late"
+    cluster, early, late = new_cluster(workers=4, rtt_ms=0), scratch / "early", scratch / "late"
     system, other = example("dam", 100), example("dam", 100, seed=2)
     ids = ("ends", "cancelled", "deleted", "taken", "open")
     cluster.add_user("dave")
@@ -161,7 +161,7 @@ def test_a_restore_only_adds(new_cluster: NewCluster, example: Example, scratch:
     cluster.ask("backup", late)
     cluster.down()
 
-    new = new_cluster(workers=4)
+    new = new_cluster(workers=4, rtt_ms=0)
     own = new.solve(other, id="taken")["result_sha256"]
     assert new.request("PUT", "/v1/jobs/open", {"n": 100}).status == 200
     holds.hold("ends", "loading")
@@ -183,7 +183,7 @@ def test_a_restore_only_adds(new_cluster: NewCluster, example: Example, scratch:
 
 def test_a_result_that_is_lost_fails_a_backup_and_comes_back_from_one(
         new_cluster: NewCluster, example: Example, scratch: Path) -> None:
-    cluster, system = new_cluster(workers=3), example("dam", 100)
+    cluster, system = new_cluster(workers=3, rtt_ms=0), example("dam", 100)
     cluster.solve(system, id="lost")
     cluster.ask("backup", scratch / "before")
     cluster.wipe(*cluster.workers())
@@ -198,7 +198,7 @@ def test_a_result_that_is_lost_fails_a_backup_and_comes_back_from_one(
 
 
 def test_strangers_and_bad_folders_are_refused(new_cluster: NewCluster, example: Example, scratch: Path) -> None:
-    cluster, folder = new_cluster(workers=3), scratch / "backup"
+    cluster, folder = new_cluster(workers=3, rtt_ms=0), scratch / "backup"
     cluster.solve(example("dam", 50), id="job")
     cluster.ask("backup", f"{folder}/")
     user = cluster.add_user("u" + new_id()[:8])

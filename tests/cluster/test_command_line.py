@@ -1,10 +1,11 @@
 """What the command line says to a newcomer, and how it guards them against their own slips."""
 
+import re
 from pathlib import Path
 
 import numpy as np
 import pytest
-from common import BAD_INPUT
+from common import BAD_INPUT, Example
 
 import farsolve as package
 from farsolve_lab import Cluster, issued, program
@@ -74,3 +75,12 @@ def test_the_list_can_be_kept_to_some_states(cluster: Cluster, scratch: Path) ->
     user.ask("solve", scratch / "A.npy", scratch / "b.npy", id="done", output=scratch / "x.npy")
     user.ask("upload", scratch / "A.npy", id="begun", n=3, run=issued("begun"))
     assert (listed("solved"), listed("queued,uploading"), listed("failed")) == (["done"], ["begun"], [])
+
+
+def test_a_report_says_where_the_time_went(cluster: Cluster, example: Example) -> None:
+    job = cluster.solve(example("dam", 1500), method="low-rank", panel_width=128)
+    seconds = job["seconds"]
+    assert seconds["order"] > 0 and seconds["compress"] > 0
+    report = cluster.run("status", job["id"]).stdout.partition("where the time went")[2]
+    shares = [int(share) for share in re.findall(r"^ +(\d+)% \D+ \(", report, re.MULTILINE)]
+    assert 1 <= len(shares) <= 4 and shares == sorted(shares, reverse=True) and sum(shares) <= 102

@@ -1,13 +1,14 @@
 """The dashboard, in Chromium, on real clusters."""
 
 import json
+import re
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import pytest
-from common import Example, NewCluster, new_id
+from common import ROOT, Example, NewCluster, new_id
 
 from farsolve_lab import Cluster, System, holds, wait_until
 from farsolve_lab.browser import Browser
@@ -199,6 +200,25 @@ def test_each_workers_memory_and_the_links_between_sites_are_shown_as_they_are(
     cluster.cut("site3")
     browser.wait_for(".links td[title='from site2 to site3']", "silent")
     browser.wait_for(".links td[title='from site1 to site2']", "ms")
+
+
+def test_each_alarm_links_to_its_entry_in_the_runbook(cluster: Cluster, browser: Browser) -> None:
+    sign_in(browser, cluster)
+    rewrite_replies(browser, """(key, value) => key === "unreadable" ? 3 : key === "disk_used" ? 0.99 :
+        key === "voters" ? value.map((voter, i) => ({...voter, live: i > 0})) : value""")
+    links = "return [...document.querySelectorAll('.tile a')].map((link) => link.href)"
+    browser.wait_for(".tile.protection", "3 unreadable")
+    browser.wait_for(".tile.disk", "What to do")
+    anchors = {link.partition("#")[2]: link for link in browser.run(links)}
+    assert anchors.keys() >= {"farsolvenovotertospare", "farsolveblocksunreadable", "farsolvediskfilling"}
+
+    browser.open(anchors["farsolveblocksunreadable"])
+    browser.wait_for("#farsolveblocksunreadable + p strong", "Wipe and remove nothing")
+    scripts = "".join(file.read_text() for file in (ROOT / "web").glob("*.js"))
+    sections = re.findall(r'"(Farsolve\w+|retire-[-a-z]+|memory-is-[a-z]+|a-link-[-a-z]+)"', scripts)
+    shown = browser.run("return [...document.querySelectorAll('h3')].map((heading) => heading.id)")
+    assert len(sections) > 10 and {section.lower() for section in sections} <= set(shown)
+    assert not any(mark in text for text in browser.texts("p, td, li") for mark in ("`", "](", "**"))
 
 
 def test_trouble_among_a_thousand_workers_is_named_and_found(cluster: Cluster, browser: Browser) -> None:

@@ -41,6 +41,9 @@ Json seconds_of(const pb::Job& job) {
           {"queued", between(timing.acknowledged_at_s(), timing.started_at_s())},
           {"solve", timing.solve_s()},
           {"load", timing.load_s()},
+          {"order", job.progress().early().ordering_s()},
+          {"compress", job.progress().early().compressing_s()},
+          {"skeleton", job.progress().early().rounds_s()},
           {"factor", timing.factor_s()},
           {"refine", timing.refine_s()}};
 }

@@ -155,6 +155,7 @@ Json cluster_overview_document(const ClusterView& cluster) {
   Json document = {{"seen_by", cluster.seen_by},
                    {"quorum", working.ok()},
                    {"reason", working ? "" : working.error().message},
+                   {"recovering", cluster.quorum.recovering},
                    {"coordinator", cluster.quorum.coordinator},
                    {"needed_sites", cluster.quorum.needed_sites},
                    {"protection", cluster.protection ? protection_document(*cluster.protection) : Json()},
