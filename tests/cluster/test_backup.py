@@ -152,7 +152,7 @@ def test_a_restore_only_adds(new_cluster: NewCluster, example: Example, scratch:
     cluster.run("cancel", "cancelled")
     cluster.ask("user", "remove", "dave")
     holds.release_all()
-    results = {job_id: cluster.finish(job_id, system)["result_sha256"] for job_id in ("ends", "taken", "open")}
+    results = {name: cluster.finish(name, system)["result_sha256"] for name in ("ends", "taken", "open")}
     outcome = cluster.ask("restore", early)
     assert [outcome[key] for key in ("added", "known", "deleted", "added_users")] == [0, 4, 1, []]
     assert cluster.status("ends")["result_sha256"] == results["ends"]
@@ -197,7 +197,8 @@ def test_a_result_that_is_lost_fails_a_backup_and_comes_back_from_one(
     cluster.finish("lost", system)
 
 
-def test_strangers_and_bad_folders_are_refused(new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+def test_strangers_and_bad_folders_are_refused(new_cluster: NewCluster, example: Example,
+                                               scratch: Path) -> None:
     cluster, folder = new_cluster(workers=3, rtt_ms=0), scratch / "backup"
     cluster.solve(example("dam", 50), id="job")
     cluster.ask("backup", f"{folder}/")
@@ -209,8 +210,8 @@ def test_strangers_and_bad_folders_are_refused(new_cluster: NewCluster, example:
               *((method, f"/v1/backup/{what}") for method in ("GET", "POST") for what in ("users", "jobs"))]
     for method, path in routes:
         assert user.request(method, path).status == 403
-    for method, path in (("PUT", block), ("PUT", block.replace("result", "record")), ("POST", "/v1/backup/jobs"),
-                         ("POST", "/v1/backup/users")):
+    for method, path in (("PUT", block), ("PUT", block.replace("result", "record")),
+                         ("POST", "/v1/backup/jobs"), ("POST", "/v1/backup/users")):
         assert cluster.request(method, path, b"\xff").status == 400
 
     (scratch / "other.partial").mkdir()
@@ -218,7 +219,8 @@ def test_strangers_and_bad_folders_are_refused(new_cluster: NewCluster, example:
     for wrong in (folder, scratch / "no/such", scratch / "other", ""):
         assert cluster.run("backup", wrong).code == BAD_INPUT
     assert (scratch / "other.partial/notes").exists()
-    assert cluster.run("restore", scratch / "absent").code == cluster.run("restore", scratch).code == BAD_INPUT
+    for wrong in (scratch / "absent", scratch):
+        assert cluster.run("restore", wrong).code == BAD_INPUT
 
     assert farsolve("restore", folder, check=True).code == 0
     cluster.ask("delete", "job")
