@@ -29,3 +29,4 @@ const text = await (await fetch("/web/runbook.md")).text();
 show(document.getElementById("runbook"), text.split(/^```.*\n/m).map((part, i) =>
   (i % 2 === 1 ? html("pre", part) : part.trim().split(/\n\n+/).map(block))));
 document.getElementById(location.hash.slice(1))?.scrollIntoView();
+document.documentElement.dataset.theme = localStorage.getItem("theme") ?? "";

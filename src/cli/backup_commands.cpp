@@ -17,7 +17,7 @@
 namespace farsolve::cli {
 namespace {
 
-using Outcome = pb::RestoredJob;
+using Restored = pb::RestoredJob;
 
 constexpr Index kJobsAtOnce = 16, kBlocksAtOnce = 8;
 // Of one job: a manifest comes before its parts, and a fault may take some of those again.
@@ -176,16 +176,16 @@ void back_up(Invocation& invocation, const Options& options) {
                 fmt::format("{} has the cluster {}", options.folder.string(), in_words(contents)));
 }
 
-Outcome restore_job(client::Failover& cluster, const BackupReader& backup, const pb::SavedJob& saved,
-                    bool has_new_owner) {
+Restored restore_job(client::Failover& cluster, const BackupReader& backup, const pb::SavedJob& saved,
+                     bool has_new_owner) {
   const std::string body = saved.SerializeAsString();
   for (int round = 0; round < kMostRounds; ++round) {
-    const auto reply = ask<Outcome>(
+    const auto reply = ask<Restored>(
         cluster,
         {"POST", fmt::format("/v1/backup/jobs?new_owner={}", has_new_owner), body, "application/x-protobuf"});
-    if (reply.outcome() != Outcome::WANTS_BLOCKS) return reply;
+    if (reply.outcome() != Restored::WANTS_BLOCKS) return reply;
     client::in_parallel(reply.wanted_size(), kBlocksAtOnce, [&](Index i) {
-      const Outcome::Wanted& wanted = reply.wanted(int(i));
+      const Restored::Wanted& wanted = reply.wanted(int(i));
       const pb::SavedBlock& block = backup.find(wanted.block());
       const std::string bytes = backup.read(block);
       cluster.call({"PUT", path_of(wanted.into_bucket(), block), bytes, "application/octet-stream"}).value();
@@ -238,25 +238,25 @@ void restore(Invocation& invocation, const Options& options) {
   const std::string accounts = backup.head().accounts().SerializeAsString();
   const Json users = cluster->call({"POST", "/v1/backup/users", accounts, "application/x-protobuf"}).value();
   const auto reused = users.at("reused_names").get<std::set<std::string>>();
-  std::vector<Outcome> replies(jobs.size());
+  std::vector<Restored> replies(jobs.size());
   for_each_job("restoring", jobs, [&](Index i) {
     replies[i] = restore_job(*cluster, backup, jobs[i], reused.contains(owner_of(jobs[i].job().id())));
   });
 
-  std::map<Outcome::Outcome, Index> counts;
+  std::map<Restored::Outcome, Index> counts;
   Json run_again = Json::array(), conflicts = Json::array(), left_out = Json::array();
   for (std::size_t i = 0; i < jobs.size(); ++i) {
     const pb::Job& job = jobs[i].job();
-    const Outcome::Outcome outcome = replies[i].outcome();
+    const Restored::Outcome outcome = replies[i].outcome();
     counts[outcome] += job.state() != pb::DELETED;
-    if (outcome == Outcome::ADDED && is_unfinished(jobs[i])) run_again.push_back(job.id());
-    if (outcome == Outcome::SET_ASIDE) conflicts.push_back({{"id", job.id()}, {"kept_as", replies[i].id()}});
-    if (outcome == Outcome::ID_IN_USE && job.state() != pb::DELETED) left_out.push_back(job.id());
+    if (outcome == Restored::ADDED && is_unfinished(jobs[i])) run_again.push_back(job.id());
+    if (outcome == Restored::SET_ASIDE) conflicts.push_back({{"id", job.id()}, {"kept_as", replies[i].id()}});
+    if (outcome == Restored::ID_IN_USE && job.state() != pb::DELETED) left_out.push_back(job.id());
   }
   const Json outcome{{"backup", contents},
-                     {"added", counts[Outcome::ADDED]},
-                     {"known", counts[Outcome::KNOWN]},
-                     {"deleted", counts[Outcome::DELETED]},
+                     {"added", counts[Restored::ADDED]},
+                     {"known", counts[Restored::KNOWN]},
+                     {"deleted", counts[Restored::DELETED]},
                      {"added_users", users.at("added")},
                      {"run_again", run_again},
                      {"conflicts", conflicts},

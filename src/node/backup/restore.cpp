@@ -16,7 +16,7 @@
 namespace farsolve::node {
 namespace {
 
-using Outcome = pb::RestoredJob;
+using Restored = pb::RestoredJob;
 
 constexpr int kMostRounds = 8;
 
@@ -63,13 +63,13 @@ pb::Job as_it_comes_back(const pb::SavedJob& saved) {
   return job;
 }
 
-Outcome::Outcome judge(const pb::Job& job, const std::optional<pb::Job>& own, bool has_new_owner) {
+Restored::Outcome judge(const pb::Job& job, const std::optional<pb::Job>& own, bool has_new_owner) {
   const bool is_spent = job.state() == pb::DELETED || job.input_digest().empty();
-  if (!own) return !has_new_owner ? Outcome::ADDED : is_spent ? Outcome::KNOWN : Outcome::SET_ASIDE;
-  if (!control::has_ended(own->state()) && !control::is_acknowledged(*own)) return Outcome::ID_IN_USE;
-  if (control::continues(*own, job)) return own->state() == pb::DELETED ? Outcome::DELETED : Outcome::KNOWN;
-  if (is_spent) return Outcome::KNOWN;
-  return only_adds_to(*own, job) ? Outcome::ADDED : Outcome::SET_ASIDE;
+  if (!own) return !has_new_owner ? Restored::ADDED : is_spent ? Restored::KNOWN : Restored::SET_ASIDE;
+  if (!control::has_ended(own->state()) && !control::is_acknowledged(*own)) return Restored::ID_IN_USE;
+  if (control::continues(*own, job)) return own->state() == pb::DELETED ? Restored::DELETED : Restored::KNOWN;
+  if (is_spent) return Restored::KNOWN;
+  return only_adds_to(*own, job) ? Restored::ADDED : Restored::SET_ASIDE;
 }
 
 class JobRestore : RestoreServices {
@@ -77,27 +77,27 @@ class JobRestore : RestoreServices {
   JobRestore(const RestoreServices& services, const pb::SavedJob& saved)
       : RestoreServices(services), saved_(saved), job_(as_it_comes_back(saved)) {}
 
-  Outcome run(bool has_new_owner) {
+  Restored run(bool has_new_owner) {
     std::optional<pb::Job> own = listed();
-    Outcome::Outcome outcome = judge(job_, own, has_new_owner);
-    const bool is_rival = outcome == Outcome::SET_ASIDE;
+    Restored::Outcome outcome = judge(job_, own, has_new_owner);
+    const bool is_rival = outcome == Restored::SET_ASIDE;
     if (is_rival) {
       job_ = as_kept_aside(job_);
       own = listed();
       outcome = judge(job_, own, false);
-      if (outcome == Outcome::SET_ASIDE) outcome = Outcome::ID_IN_USE;
+      if (outcome == Restored::SET_ASIDE) outcome = Restored::ID_IN_USE;
     }
-    Outcome reply;
+    Restored reply;
     reply.set_id(job_.id());
-    if (outcome == Outcome::ADDED || (outcome == Outcome::KNOWN && own)) {
-      find_missing_blocks(outcome == Outcome::ADDED ? job_ : *own, reply);
+    if (outcome == Restored::ADDED || (outcome == Restored::KNOWN && own)) {
+      find_missing_blocks(outcome == Restored::ADDED ? job_ : *own, reply);
       if (!reply.wanted().empty()) return reply;
     }
-    if (outcome == Outcome::ADDED && !(own = enter(own))) outcome = Outcome::ID_IN_USE;
-    if (own && outcome != Outcome::ID_IN_USE) put_on_record(*own);
+    if (outcome == Restored::ADDED && !(own = enter(own))) outcome = Restored::ID_IN_USE;
+    if (own && outcome != Restored::ID_IN_USE) put_on_record(*own);
     if (!held_.empty()) control::release_buckets(table.etcd(), held_);
-    const bool is_there = outcome == Outcome::ADDED || outcome == Outcome::KNOWN;
-    reply.set_outcome(is_rival && is_there ? Outcome::SET_ASIDE : outcome);
+    const bool is_there = outcome == Restored::ADDED || outcome == Restored::KNOWN;
+    reply.set_outcome(is_rival && is_there ? Restored::SET_ASIDE : outcome);
     return reply;
   }
 
@@ -108,7 +108,7 @@ class JobRestore : RestoreServices {
   }
 
   // Of those that the backup has, and that the job will need. If there is none, all are safe.
-  void find_missing_blocks(const pb::Job& job, Outcome& reply) {
+  void find_missing_blocks(const pb::Job& job, Restored& reply) {
     std::vector<pb::Blob> blobs = blobs_of(job);
     std::erase_if(blobs, [&, in_backup = blobs_of(job_)](const pb::Blob& blob) {
       return std::ranges::none_of(in_backup, [&](const pb::Blob& one) { return control::same(one, blob); });
@@ -124,7 +124,7 @@ class JobRestore : RestoreServices {
     for (const pb::Blob& blob : blobs) stock.take(store, blob);
     if (with_matrix) stock.take_matrix(store, job);
     for (const store::BlockId& block : stock.missing) {
-      Outcome::Wanted& wanted = *reply.add_wanted();
+      Restored::Wanted& wanted = *reply.add_wanted();
       wanted.set_into_bucket(block.bucket);
       *wanted.mutable_block() = saved_block({bucket_in_backup(block.bucket), block.index, block.digest});
     }
@@ -146,7 +146,7 @@ class JobRestore : RestoreServices {
   // Nothing if the id is bound to other data, which was lost before its acknowledgement.
   std::optional<pb::Job> enter(const std::optional<pb::Job>& judged) {
     const auto entered = control::rewrite_job(table.etcd(), job_.id(), {}, [&](control::Draft& draft) {
-      if (judge(job_, draft.job, false) != Outcome::ADDED || draft.job.has_value() != judged.has_value())
+      if (judge(job_, draft.job, false) != Restored::ADDED || draft.job.has_value() != judged.has_value())
         throw Failure(error(Code::fenced, "the id {} has just changed", job_.id()));
       pb::Job job = job_;
       if (const auto& own = draft.job) {
