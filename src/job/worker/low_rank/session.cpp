@@ -10,6 +10,11 @@
 #include "job/worker/low_rank/strip_tiles.hpp"
 
 namespace farsolve::job::low_rank {
+namespace {
+
+constexpr Seconds kLongestForFactors{10};
+
+}  // namespace
 
 Session::Session(const Services& services, std::shared_ptr<Factors> factors, const wire::PrepareLowRank& plan,
                  Timeline& timeline)
@@ -291,8 +296,15 @@ void Session::let_chain_pass() {
   if (host_) host_->let_chain_pass();
 }
 
+// The first solve waits for every column and shelf, while a patch has other holders, and is needed after it.
 void Session::fill(const wire::FillPatch& request) {
-  patches().fill(request, [this] { let_chain_pass(); });
+  const Instant until = now() + kLongestForFactors;
+  patches().fill(request, [&] {
+    let_chain_pass();
+    if (!shelves_) return;
+    member_->await_own_panels(until - now());
+    shelves_->await_filling(until - now());
+  });
 }
 
 Buffer Session::fine_tiles(const wire::GetFineTiles& request) {

@@ -55,6 +55,10 @@ void ShelfHolder::fill(Index shelf) {
   unfilled_.erase(shelf);
 }
 
+void ShelfHolder::await_filling(Seconds longest) {
+  if (longest > Seconds(0)) changed_.wait_for(longest, [this] { return unfilled_.empty(); });
+}
+
 std::vector<const ShelfHolder::Group*> ShelfHolder::await_groups(const wire::SweepGroups& request) {
   const Index shelf = request.shelf();
   validate(is_below(shelf, std::ssize(shelves_)) && std::ranges::count(holders_[shelf], peers_.self()) > 0,

@@ -13,6 +13,8 @@ class ShelfHolder {
   ShelfHolder(const Services& services, Peers& peers, Factors& factors, TaskHost& host, Holders holders,
               bool expects_helpers);
 
+  // Until the shelves that it has begun are full, or for so long.
+  void await_filling(Seconds longest);
   // Of the groups, joined.
   Buffer footprints(const wire::SweepGroups& request);
   Buffer sweep(const wire::SweepGroups& request, const Buffer& rows);

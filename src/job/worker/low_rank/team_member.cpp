@@ -34,8 +34,9 @@ TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors,
   engine_.keep_only([&](const ColumnState& column) { return replica_of(column.number).has_value(); });
   std::vector<Index> fresh;
   for (Index column = 0; column < tiling_.blocks(); ++column) {
-    if (const auto replica = replica_of(column); replica && engine_.take_column(column, *replica))
-      fresh.push_back(column);
+    const auto replica = replica_of(column);
+    own_columns_ += replica.has_value();
+    if (replica && engine_.take_column(column, *replica)) fresh.push_back(column);
   }
   has_tiles_ = fresh.empty();
   if (!has_tiles_) spawn([this, fresh] { fetch_tiles(fresh); });
@@ -143,6 +144,10 @@ void TeamMember::begin_filling(Index number) {
       keep(get_panel(slab.first + i));
     }).value();
   });
+}
+
+void TeamMember::await_own_panels(Seconds longest) {
+  if (longest > Seconds(0)) changed_.wait_for(longest, [this] { return std::ssize(reports_) == own_columns_; });
 }
 
 Panel TeamMember::get_panel(Index step) {

@@ -20,6 +20,8 @@ class TeamMember {
 
   const Team& team() const { return team_; }
   With<wire::PanelSize> serve(const wire::GetPanel& request);
+  // Until it has finished its columns, or for so long.
+  void await_own_panels(Seconds longest);
   // From wherever it is, without keeping it.
   Panel get_panel(Index step);
   Buffer sweep(const wire::SweepSlab& request, const Buffer& payload);
@@ -61,6 +63,7 @@ class TeamMember {
   std::vector<lu::WorkerSlot> worker_slots_;
   PanelFetcher fetcher_{peers_};
   std::vector<wire::PanelReport> reports_;  // of the panels that were finished here in this epoch
+  Index own_columns_ = 0;
   Seconds computed_{};
   Index factor_below_ = std::min(tiling_.blocks(), held_step(job_id_));
   bool has_tiles_ = false;
