@@ -147,7 +147,8 @@ void TeamMember::begin_filling(Index number) {
 }
 
 void TeamMember::await_own_panels(Seconds longest) {
-  if (longest > Seconds(0)) changed_.wait_for(longest, [this] { return std::ssize(reports_) == own_columns_; });
+  if (longest > Seconds(0))
+    changed_.wait_for(longest, [this] { return std::ssize(reports_) == own_columns_; });
 }
 
 Panel TeamMember::get_panel(Index step) {
