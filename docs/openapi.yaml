@@ -736,6 +736,26 @@ paths:
             `resident`, if the host keeps the whole matrix; `ready`; and `hosts`, the name, site and address of the workers that answer soonest.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/multiply:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Multiplies by every exact entry of a solved job's matrix, and makes no job. After `failed`, submit a load case, and ask again.
+      description: The body is X, row after row, with the limits of a solve's b.
+      parameters:
+        - {$ref: "#/components/parameters/sha256"}
+        - {$ref: "#/components/parameters/input"}
+        - {name: rhs_count, in: query, schema: {type: integer, minimum: 0, default: 1}}
+        - {name: dtype, in: query, description: Of X and Y. A complex matrix needs complex128., schema: {type: string, enum: [float64, complex128]}}
+        - {name: transpose, in: query, schema: {type: string, enum: ["N", T, C]}}
+        - {name: host, in: query, description: As for a solve., schema: {type: integer}}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: Y, as long as the body, and then a JSON object with result_sha256, passes, resident, ready and hosts, as for a solve.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/scales:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:

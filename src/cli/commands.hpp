@@ -24,6 +24,7 @@ inline constexpr std::uint64_t kDefaultSeed = 1;  // of examples
 
 void add_submit_commands(CLI::App& app, Invocation& invocation);
 void add_factor_command(CLI::App& app, Invocation& invocation);
+void add_multiply_command(CLI::App& app, Invocation& invocation);
 void add_job_commands(CLI::App& app, Invocation& invocation);
 void add_list_command(CLI::App& app, Invocation& invocation);
 void add_model_command(CLI::App& app, Invocation& invocation);

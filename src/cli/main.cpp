@@ -74,9 +74,10 @@ int run(int argc, char** argv) {
     if (!app.got_subcommand("local")) enforce_timeout(invocation);
   });
 
-  add_under("Commands for jobs", app, invocation,
-            {add_submit_commands, add_factor_command, add_job_commands, add_list_command, add_model_command,
-             add_estimate_command, add_example_command, add_dashboard_command});
+  add_under(
+      "Commands for jobs", app, invocation,
+      {add_submit_commands, add_factor_command, add_multiply_command, add_job_commands, add_list_command,
+       add_model_command, add_estimate_command, add_example_command, add_dashboard_command});
   add_under("Commands for users", app, invocation, {add_user_commands});
   add_under("Commands for clusters", app, invocation,
             {add_cluster_commands, add_doctor_command, add_upgrade_command, add_backup_commands,

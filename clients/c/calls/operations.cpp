@@ -255,12 +255,13 @@ Json factor(Call& call, const Json& request) {
   return job;
 }
 
-// Writes x, row after row, to the `size` bytes of `x`.
+// Writes x, or the product if it `multiplies`, row after row, to the `size` bytes of `x`.
 Json lu_solve(Call& call, const Json& request) {
   client::HeldMatrix matrix = client::HeldMatrix::of(request.at("matrix"));
   const client::HeldAnswer answer =
-      client::solve_held(call.cluster(), matrix, *open_input(call, request, "b", Wanted::rhs),
-                         parse_trans(text(request, "transpose")).value());
+      (request.value("multiplies", false) ? client::multiply_held : client::solve_held)(
+          call.cluster(), matrix, *open_input(call, request, "b", Wanted::rhs),
+          parse_trans(text(request, "transpose")).value());
   require(answer.x.size() == request.at("size").get<Bytes>(), "x has b's shape");
   const auto held = call.hold_memory();
   std::ranges::copy(answer.x.view(),

@@ -31,7 +31,7 @@ def is_single(dtype: np.dtype[Any]) -> bool:
 def as_array(given: ArrayLike, name: str) -> Array:
     if isinstance(given, np.ma.MaskedArray):
         raise InvalidInput(f"{name} is a masked array; fill it first")
-    if name == "b" and hasattr(given, "toarray"):  # loads may be sparse
+    if name in ("b", "X") and hasattr(given, "toarray"):  # loads may be sparse
         given = given.toarray()
     return unmasked(given, name)
 

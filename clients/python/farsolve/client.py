@@ -16,13 +16,12 @@ from . import library
 from .arrays import Array, travels_as
 from .blocks import Blocks
 from .deadline import Deadline
-from .errors import IdTaken, InvalidInput, concerning
+from .errors import IdTaken, InvalidInput, concerning, warn_the_caller
 from .factors import Factors, factor, hold
 from .group import Group
 from .here import solve as solve_here
 from .inputs import Matrix, Numbers, open_columns, open_loads, open_matrix
-from .job import (Coding, Job, Method, Precision, acknowledge, check_none_is_empty, job_of, job_options,
-                  warn_the_caller)
+from .job import Coding, Job, Method, Precision, acknowledge, check_none_is_empty, job_of, job_options
 from .model import Model, request_for
 from .outcome import Outcome
 from .session import Session

@@ -1,9 +1,12 @@
 """What can go wrong. Each class is also the one that SciPy or Python would raise in its place."""
 
+import inspect
+import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from numpy.linalg import LinAlgError
+from scipy.linalg import LinAlgWarning
 
 
 class Error(Exception):
@@ -80,3 +83,11 @@ def concerning(job_id: str, how_to_go_on: str) -> Iterator[None]:
         if isinstance(problem, Unavailable | KeyboardInterrupt):
             problem.add_note(how_to_go_on)
         raise
+
+
+def warn_the_caller(message: str) -> None:
+    """Python shows a warning once for each place, so the place must be in the user's code."""
+    level, frame = 1, inspect.currentframe()
+    while frame and frame.f_globals.get("__package__") == __package__:
+        level, frame = level + 1, frame.f_back
+    warnings.warn(message, LinAlgWarning, level)

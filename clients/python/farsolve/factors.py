@@ -5,20 +5,23 @@ from __future__ import annotations  # or help() would spell out every alias
 import hashlib
 import weakref
 from collections.abc import Iterator
-from contextlib import ExitStack, suppress
-from typing import NoReturn
+from contextlib import suppress
+from typing import TYPE_CHECKING, NoReturn
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from . import held
 from .arrays import Array
 from .deadline import Deadline
 from .errors import Error, InvalidInput, NoSuchJob, concerning
-from .inputs import open_loads_of_known_shape
-from .job import Job, job_with_input, warn_the_caller
+from .job import Job, job_with_input
 from .session import Session
-from .sources import InMemory, Source
+from .sources import Source
 from .status import Json, Status
+
+if TYPE_CHECKING:
+    from scipy.sparse.linalg import LinearOperator
 
 
 class Factors:
@@ -36,8 +39,7 @@ class Factors:
         self._session = session
         zeros = bytes(self.n * np.dtype(job["dtype"]).itemsize)
         self._has_result = job["result_sha256"] != hashlib.sha256(zeros).hexdigest()
-        self._matrix = {key: job[key] for key in ("input_sha256", "n", "matrix_dtype", "hosts") if key in job}
-        self._matrix["id"] = f"{job['owner']}/{self.id.rpartition('/')[2]}"  # whoever unpickles it
+        self._matrix = held.matrix_in(job)
 
     @property
     def job(self) -> Job:
@@ -46,20 +48,19 @@ class Factors:
 
     def solve(self, b: ArrayLike, trans: int = 0, *, timeout: float | None = None) -> Array:
         """As farsolve.lu_solve."""
-        deadline = Deadline(timeout)
-        if not isinstance(trans, int | np.integer) or trans not in (0, 1, 2):
-            raise InvalidInput(f"trans is 0, 1 or 2, and not {trans!r}")
-        with ExitStack() as open_files, concerning(self.id, "It is safe to repeat the call."):
-            source = open_loads_of_known_shape(b, open_files)
-            x = np.empty(source.shape or (), np.result_type(self.dtype, source.dtype))
-            reply = self._session.call("lu_solve", matrix=self._matrix, transpose="NTC"[trans], size=x.nbytes,
-                                       sources={"b": source, "x": InMemory(x, "x")}, deadline=deadline)
-            if reply["failed_job"] and (failure := Status.of(reply["failed_job"]).failure()):
-                raise failure
-        self._matrix = reply["matrix"]
-        if reply["warning"]:
-            warn_the_caller(f"job {self.id}: {reply['warning']}")
-        return x
+        return held.ask(self._session, self.id, self._matrix, b, trans, Deadline(timeout), multiplies=False)
+
+    def multiply(self, x: ArrayLike, trans: int = 0, *, timeout: float | None = None) -> Array:
+        """Returns A @ x from every exact entry of A, or with trans 1 A^T @ x, or with 2 A^H @ x."""
+        return held.ask(self._session, self.id, self._matrix, x, trans, Deadline(timeout), multiplies=True)
+
+    def operator(self) -> LinearOperator:
+        """A as a SciPy LinearOperator. Each product is a call of `multiply`."""
+        return held.operator_of(self.multiply, self.n, self.dtype)
+
+    def inverse_operator(self) -> LinearOperator:
+        """A's inverse as a SciPy LinearOperator. Each product is a call of `solve`."""
+        return held.operator_of(self.solve, self.n, self.dtype)
 
     def free(self) -> None:
         """Deletes the matrix and its factors, even if they have a name. So does the end of a `with`.

@@ -13,8 +13,8 @@ from typing import IO, Any
 import numpy as np
 
 from .arrays import Array
-from .errors import InvalidInput, Timeout, Unavailable
-from .job import check_none_is_empty, warn_the_caller
+from .errors import InvalidInput, Timeout, Unavailable, warn_the_caller
+from .job import check_none_is_empty
 from .library import INVALID
 from .sources import SLAB_BYTES, File, InMemory, Source, Yielded
 from .status import Json, failure_of

@@ -49,17 +49,17 @@ def open_loads(b: Numbers | None, scales: Numbers | None, open_files: ExitStack)
     return {name: open_columns(numbers, name, open_files) for name, numbers in given.items()}
 
 
-def open_loads_of_known_shape(b: ArrayLike, open_files: ExitStack) -> Source:
+def open_loads_of_known_shape(b: ArrayLike, open_files: ExitStack, name: str = "b") -> Source:
     if not hdf5.is_dataset(b) or hdf5.means_what_it_shows(b):
-        return open_columns(b if hasattr(b, "ncattrs") else _with_a_side(as_array(b, "b")), "b", open_files)
-    source = open_columns(b, "b", open_files)
+        return open_columns(b if hasattr(b, "ncattrs") else _with_a_side(b, name), name, open_files)
+    source = open_columns(b, name, open_files)
     source.shape, source.dtype = hdf5.shape_and_dtype(b)
     return source
 
 
-def _with_a_side(loads: Array) -> Array:
-    if not loads.ndim:
-        raise InvalidInput("b must be a vector or a matrix, and its shape is ()")
+def _with_a_side(given: ArrayLike, name: str) -> Array:
+    if not (loads := as_array(given, name)).ndim:
+        raise InvalidInput(f"{name} must be a vector or a matrix, and its shape is ()")
     return loads
 
 

@@ -2,23 +2,25 @@
 
 from __future__ import annotations  # or help() would spell out every alias
 
-import inspect
-import warnings
 from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 from urllib.parse import quote
 
 import numpy as np
-from scipy.linalg import LinAlgWarning
+from numpy.typing import ArrayLike
 
+from . import held
 from .arrays import Array
 from .deadline import Deadline
-from .errors import Error, InvalidInput, NoSuchJob, Unavailable, concerning
+from .errors import Error, InvalidInput, NoSuchJob, Unavailable, concerning, warn_the_caller
 from .inputs import Lines, Numbers, open_loads, open_patch
 from .session import Session
 from .sources import InMemory, Source
 from .status import Json, Status
+
+if TYPE_CHECKING:
+    from scipy.sparse.linalg import LinearOperator
 
 Method = Literal["auto", "low-rank", "dense"]
 Precision = Literal["auto", "fp64"]
@@ -60,6 +62,7 @@ class Job:
         self._origin = origin
         self._unconfirmed = False  # it comes from a pickle, and this may be another cluster
         self._session = session
+        self._matrix: Json | None = None
 
     def __repr__(self) -> str:
         return f"<farsolve.Job {self.id}>"
@@ -159,6 +162,40 @@ class Job:
                           keep=keep, label=label, group=group, timeout=timeout, rows=rows, cols=cols)
         return job.result(deadline.remaining_s())
 
+    def multiply(self, x: ArrayLike, *, transpose: bool = False, conjugate: bool = False,
+                 timeout: float | None = None) -> Array:
+        """Returns A @ x, from every exact entry of this job's matrix. It waits until the job is solved.
+
+        x is (n,) or (n, k). With `transpose` it is A^T @ x, and with `conjugate` too, A^H @ x."""
+        _check_transposition(transpose, conjugate)
+        return self._apply(x, bool(transpose) + bool(conjugate), Deadline(timeout), multiplies=True)
+
+    def operator(self) -> LinearOperator:
+        """This job's matrix as a SciPy LinearOperator. Each product is a call of `multiply`."""
+        return self._operator(multiplies=True)
+
+    def inverse_operator(self) -> LinearOperator:
+        """Its inverse as a SciPy LinearOperator. Each product is a verified solve, as by lu_solve."""
+        return self._operator(multiplies=False)
+
+    def _operator(self, multiplies: bool) -> LinearOperator:
+        matrix = self._held(Deadline())
+        return held.operator_of(lambda x, trans: self._apply(x, trans, Deadline(), multiplies),
+                                matrix["n"], matrix["matrix_dtype"])
+
+    def _apply(self, x: ArrayLike, trans: int, deadline: Deadline, multiplies: bool) -> Array:
+        matrix = self._held(deadline)
+        return held.ask(self._session, self.id, matrix, x, trans, deadline, multiplies=multiplies)
+
+    def _held(self, deadline: Deadline) -> Json:
+        if self._matrix is None:
+            with self._concerned():
+                status = self._wait(deadline)
+                if failure := status.failure():
+                    raise failure
+            self._matrix = held.matrix_in(status.document)
+        return self._matrix
+
     def _concerned(self) -> AbstractContextManager[None]:
         return concerning(self.id, f"The job is untouched: farsolve.attach({self.id!r}) returns to it.")
 
@@ -195,6 +232,16 @@ class Job:
         return x
 
 
+def _check_transposition(transpose: object, conjugate: object) -> None:
+    for name, flag in (("transpose", transpose), ("conjugate", conjugate)):
+        # Elsewhere "N" means no, and "C" and 2 mean A^H. To bool() they are all alike.
+        if flag is not None and not (isinstance(flag, int | np.integer | np.bool_) and flag in (0, 1)):
+            raise InvalidInput(f"{name} is True or False, and not {flag!r}; "
+                               "for A^H, give transpose=True and conjugate=True")
+    if conjugate and not transpose:
+        raise InvalidInput("conjugate needs transpose")
+
+
 def job_options(method: Method, precision: Precision, panel_width: int | None, transpose: bool,
                 conjugate: bool, entry_error: float | None, keep: str | None, label: str, group: str,
                 coding: Coding = "auto") -> Json:
@@ -209,13 +256,7 @@ def job_options(method: Method, precision: Precision, panel_width: int | None, t
         raise InvalidInput(f"coding is 'auto', 'raw' or 'coded', and not {coding!r}")
     if panel_width is not None and panel_width < 1:
         raise InvalidInput("panel_width must be 1 or more")
-    for name, flag in (("transpose", transpose), ("conjugate", conjugate)):
-        # Elsewhere "N" means no, and "C" and 2 mean A^H. To bool() they are all alike.
-        if flag is not None and not (isinstance(flag, int | np.integer | np.bool_) and flag in (0, 1)):
-            raise InvalidInput(f"{name} is True or False, and not {flag!r}; "
-                               "for A^H, give transpose=True and conjugate=True")
-    if conjugate and not transpose:
-        raise InvalidInput("conjugate needs transpose")
+    _check_transposition(transpose, conjugate)
     if entry_error is not None and not 0 <= entry_error < 1:
         raise InvalidInput(f"entry_error is relative: from 0 to under 1, such as 1e-6, and not {entry_error}")
     return {"method": method, "precision": precision, "coding": coding, "panel_width": int(panel_width or 0),
@@ -259,11 +300,3 @@ def job_of(session: Session, document: Json) -> Job:
 def job_with_input(session: Session, name: str, input_sha256: str) -> Job:
     """The session may be that of another cluster, whose job of that name is then not this one."""
     return _reopen_job(session, name, "", _Origin(name, 0, input_sha256))
-
-
-def warn_the_caller(message: str) -> None:
-    """Python shows a warning once for each place, so the place must be in the user's code."""
-    level, frame = 1, inspect.currentframe()
-    while frame and frame.f_globals.get("__package__") == __package__:
-        level, frame = level + 1, frame.f_back
-    warnings.warn(message, LinAlgWarning, level)

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <set>
 
+#include "client/held/factor.hpp"
 #include "client/jobs.hpp"
 #include "client/rows/complex_rows.hpp"
 #include "client/rows/parallel.hpp"
@@ -17,6 +18,16 @@ constexpr Index kRequestsPerHost = 2;
 // On a matrix that is spread over the cluster, more is work enough to wait for its turn in the queue.
 constexpr Index kMostRequestsIfSpread = 2;
 
+constexpr Index kMostRestorings = 3;  // for one product
+
+// The route, and what messages call its input.
+struct Verb {
+  std::string_view route;
+  const char* input;
+  bool operator==(const Verb& other) const { return route == other.route; }
+};
+constexpr Verb kSolve{"solve", "b"}, kMultiply{"multiply", "X"};
+
 std::vector<Endpoint> hosts_in(const Json& document) {
   std::vector<Endpoint> hosts;
   for (const Json& host : document.value("hosts", Json::array()))
@@ -25,11 +36,11 @@ std::vector<Endpoint> hosts_in(const Json& document) {
 }
 
 // `numbers` are b, and on success x. Returns the document that follows x in the reply.
-Result<Json> ask(Failover& cluster, const HeldMatrix& matrix, Index host, const std::string& query,
+Result<Json> ask(Failover& cluster, const HeldMatrix& matrix, Index host, Verb verb, const std::string& query,
                  std::string& numbers) {
   std::string received;
   Request request{"POST",
-                  fmt::format("{}/solve?input={}&host={}&sha256={}&{}", job_path(matrix.id),
+                  fmt::format("{}/{}?input={}&host={}&sha256={}&{}", job_path(matrix.id), verb.route,
                               escape(matrix.input), host, to_hex(sha256(numbers)), query),
                   numbers, "application/octet-stream"};
   request.sink = [&](Bytes offset, std::string_view piece) {
@@ -51,31 +62,34 @@ Result<Json> ask(Failover& cluster, const HeldMatrix& matrix, Index host, const 
 // It waits for a moment at most, and says whether the host is `ready`.
 Result<Json> greet(Failover& cluster, const HeldMatrix& matrix, Index host) {
   std::string nothing;
-  return ask(cluster, matrix, host, "rhs_count=0", nothing);
+  return ask(cluster, matrix, host, kSolve, "rhs_count=0", nothing);
 }
 
 // The requests of one solve, which turn b into x in place. Each host takes the next columns when it is free.
 class Requests {
  public:
-  Requests(Failover& cluster, HeldMatrix& matrix, HeldAnswer& answer, std::string query)
-      : cluster_(cluster), matrix_(matrix), answer_(answer), query_(std::move(query)) {
+  Requests(Failover& cluster, HeldMatrix& matrix, HeldAnswer& answer, Verb verb, std::string query)
+      : cluster_(cluster), matrix_(matrix), answer_(answer), verb_(verb), query_(std::move(query)) {
     for (Index i = 0; i < count_; ++i) open_.insert(i);
   }
 
-  // Returns whether all were answered.
-  bool run() {
+  // Fails with `failed` unless all were answered. Another run asks for the rest.
+  Status run() {
+    status_ = {};
     if (count_ > kMostRequestsIfSpread) {
       const auto greeting = greet(cluster_, matrix_, 0);
-      if (!greeting && greeting.error().code == Code::failed) return false;
-      if (!greeting->at("resident")) return false;
+      if (!greeting && greeting.error().code == Code::failed) return greeting.error();
+      const bool is_resident = greeting->at("resident");
+      if (!is_resident && verb_ == kSolve) return error(Code::failed, "so many are work for a job");
       matrix_.hosts = hosts_in(greeting.value());
-      const Index threads = std::min(count_, kRequestsPerHost * std::ssize(matrix_.hosts));
+      const Index threads =
+          std::min(count_, kRequestsPerHost * (is_resident ? std::ssize(matrix_.hosts) : 1));
       in_parallel(threads, std::max<Index>(1, threads), [this](Index i) { work_with(i / kRequestsPerHost); });
     }
     work_with(0);
     if (!status_ && status_.error().code != Code::failed) status_.value();
     if (!latest_.is_null()) matrix_.hosts = hosts_in(latest_);
-    return status_.ok();
+    return status_;
   }
 
  private:
@@ -112,7 +126,7 @@ class Requests {
     columns.pack(packed.as<double>().data());
     std::string numbers(packed.view());
     const std::string query = fmt::format("rhs_count={}&first_rhs={}&{}", columns.cols, first, query_);
-    const Json document = ask(cluster_, matrix_, host, query, numbers).value();
+    const Json document = ask(cluster_, matrix_, host, verb_, query, numbers).value();
     const Bytes row_size = columns.size() / columns.rows;
     for (Index i = 0; i < columns.rows; ++i) std::memcpy(columns.at(i, 0), &numbers[i * row_size], row_size);
     const std::lock_guard lock(mutex_);
@@ -123,6 +137,7 @@ class Requests {
   Failover& cluster_;
   HeldMatrix& matrix_;
   HeldAnswer& answer_;
+  const Verb verb_;
   const std::string query_;
   const Index count_ = ceil_div(answer_.cols, most_rhs_in_request(answer_.rows, answer_.dtype));
 
@@ -162,6 +177,31 @@ void solve_as_job(Failover& cluster, const HeldMatrix& matrix, const RowSource& 
   outcome.value();
 }
 
+// With the input in place of x.
+HeldAnswer unanswered(const HeldMatrix& matrix, const RowSource& b, Verb verb) {
+  if (b.rows() != matrix.n) {
+    throw Failure(error(Code::invalid, "{} has the wrong length: it has {} rows, and A has {}", verb.input,
+                        b.rows(), matrix.n));
+  }
+  const Dtype dtype = common_dtype(b.dtype(), matrix.dtype);
+  HeldAnswer answer{b.rows(), b.cols(), dtype, Buffer::allocate(b.rows() * b.cols() * entry_bytes(dtype))};
+  if (answer.x.empty()) return answer;
+  const std::span numbers = answer.x.as<double>();
+  dtype == b.dtype() ? b.read(0, numbers) : ComplexRows(b).read(0, numbers);
+  check_finite(verb.input, b.cols(), 0, numbers, dtype).value();
+  return answer;
+}
+
+void restore_factors(Failover& cluster, const HeldMatrix& matrix) {
+  const bool transpose = status(cluster, matrix.id, {}, matrix.input)->at("transpose");
+  const RowsInMemory zeros = no_load(matrix.n);
+  HeldAnswer answer = unanswered(matrix, zeros, kSolve);
+  solve_as_job(cluster, matrix, zeros, transpose ? Trans::transpose : Trans::none, answer);
+  if (answer.failed_job.is_null()) return;
+  throw Failure(error(Code::failed, "the matrix of job {} cannot be used: {}", matrix.id,
+                      answer.failed_job.value("reason", "")));
+}
+
 }  // namespace
 
 HeldMatrix HeldMatrix::of(const Json& document) {
@@ -196,19 +236,26 @@ UploadObserver getting_ready(Failover& cluster, UploadObserver observer) {
 }
 
 HeldAnswer solve_held(Failover& cluster, HeldMatrix& matrix, const RowSource& b, Trans trans) {
-  if (b.rows() != matrix.n)
-    throw Failure(
-        error(Code::invalid, "b has the wrong length: it has {} rows, and A has {}", b.rows(), matrix.n));
-  const Dtype dtype = common_dtype(b.dtype(), matrix.dtype);
-  HeldAnswer answer{b.rows(), b.cols(), dtype, Buffer::allocate(b.rows() * b.cols() * entry_bytes(dtype))};
+  HeldAnswer answer = unanswered(matrix, b, kSolve);
   if (answer.x.empty()) return answer;
-  const std::span numbers = answer.x.as<double>();
-  dtype == b.dtype() ? b.read(0, numbers) : ComplexRows(b).read(0, numbers);
-  check_finite("b", b.cols(), 0, numbers, dtype).value();
   const std::string query =
-      fmt::format("dtype={}&transpose={}&rhs_rounding={}", name_of(dtype), char(trans), b.rounding());
-  if (!Requests(cluster, matrix, answer, query).run()) solve_as_job(cluster, matrix, b, trans, answer);
+      fmt::format("dtype={}&transpose={}&rhs_rounding={}", name_of(answer.dtype), char(trans), b.rounding());
+  if (!Requests(cluster, matrix, answer, kSolve, query).run())
+    solve_as_job(cluster, matrix, b, trans, answer);
   return answer;
+}
+
+HeldAnswer multiply_held(Failover& cluster, HeldMatrix& matrix, const RowSource& x, Trans trans) {
+  HeldAnswer answer = unanswered(matrix, x, kMultiply);
+  if (answer.x.empty()) return answer;
+  Requests requests(cluster, matrix, answer, kMultiply,
+                    fmt::format("dtype={}&transpose={}", name_of(answer.dtype), char(trans)));
+  for (Index restorings = 0;; ++restorings, restore_factors(cluster, matrix)) {
+    const Status outcome = requests.run();
+    if (outcome) return answer;
+    if (restorings == kMostRestorings)
+      throw Failure(error(Code::unavailable, "no product could be made: {}", outcome.error().message));
+  }
 }
 
 }  // namespace farsolve::client

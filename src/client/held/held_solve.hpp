@@ -4,7 +4,7 @@
 #include "client/upload/upload.hpp"
 #include "core/api/held.hpp"
 
-// Solves on the matrix of an earlier job. Calls throw Failure, and are safe to repeat.
+// Solves and products on the matrix of an earlier job. Calls throw Failure, and are safe to repeat.
 namespace farsolve::client {
 
 // What a client remembers of that job between two solves.
@@ -38,5 +38,9 @@ UploadObserver getting_ready(Failover& cluster, UploadObserver observer);
 
 // If the held factors cannot answer, a load case does, which is deleted afterwards.
 HeldAnswer solve_held(Failover& cluster, HeldMatrix& matrix, const RowSource& b, Trans trans);
+
+// The answer's x is op(A)·X. If the workers have lost the factors, a load case first brings them back: a host
+// serves only a matrix that has them.
+HeldAnswer multiply_held(Failover& cluster, HeldMatrix& matrix, const RowSource& x, Trans trans);
 
 }  // namespace farsolve::client

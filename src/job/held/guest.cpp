@@ -9,6 +9,7 @@
 #include "job/protocol/guests.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "matrix/patches/chain.hpp"
+#include "numeric/system/plain_product.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -28,6 +29,11 @@ bool is_whole(const wire::FoundFactors& found) {
   return found.tiles() >= (dense ? decode(found.layout()).tiles() : found.steps());
 }
 
+// No other epoch would do better.
+bool is_overflow(const wire::SolveHeld& request, const Error& failure) {
+  return request.multiplies() && failure.message == numeric::kProductOverflows;
+}
+
 }  // namespace
 
 HeldAnswer Guest::answer(const wire::SolveHeld& request, const Buffer& b) {
@@ -35,7 +41,8 @@ HeldAnswer Guest::answer(const wire::SolveHeld& request, const Buffer& b) {
   const Instant began = now();
   for (Index tries = 1;; ++tries, sleep_for(kBetweenTries)) {
     Result<HeldAnswer> outcome = ask_epoch(request, b);
-    if (outcome || outcome.error().code == Code::failed) return std::move(outcome).value();
+    if (outcome || outcome.error().code == Code::failed || is_overflow(request, outcome.error()))
+      return std::move(outcome).value();
     probe("held.guest_began_again");
     if (tries >= kLeastTries && now() - began > kLeastPatience)
       throw Failure({Code::failed, outcome.error().message});
@@ -144,7 +151,8 @@ void Guest::serve(const HeldSystem& system) {
   for (;;) {
     changed_.wait([this] { return ticket_ != nullptr; });
     const std::shared_ptr<Ticket> ticket = ticket_;
-    const HeldAnswer answer = system(ticket->request, ticket->b);
+    const Result<HeldAnswer> answer = capture([&] { return system(ticket->request, ticket->b); });
+    if (!answer && !is_overflow(ticket->request, answer.error())) answer.value();
     referee_.confirm(job_, /*has_answer=*/true);
     ticket->outcome = answer;
     ticket_.reset();

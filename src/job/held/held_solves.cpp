@@ -55,6 +55,7 @@ class HeldSolves::Host {
     check(request, b);
     const auto place = admit(request.user(), std::max(b.size(), kLeastCost));
     With<wire::SolvedHeld> reply;
+    reply.message.set_multiplied(request.multiplies());
     b.empty() ? greet(request, reply.message) : solve(request, b, reply);
     return reply;
   }
@@ -180,6 +181,8 @@ With<wire::SolvedHeld> HeldSolves::solve(wire::SolveHeld request, const Buffer& 
         }})
       .value();
   if (!reply && is_not_served(reply.error())) throw Failure({Code::failed, reply.error().message});
+  if (reply && reply->message.multiplied() != request.multiplies())
+    throw Failure(error(Code::invalid, "{} cannot multiply until it has been upgraded", host.name));
   return std::move(reply).value();
 }
 

@@ -10,7 +10,7 @@ namespace farsolve::job {
 // Each matrix has a few *hosts*, on which all workers agree as far as they agree on who is live. Nothing
 // rests on that but speed. A host answers from a resident, or else as a guest on the job's own factors. If
 // neither gives an x that passes the gate, the request fails with `failed`, and a load case has the last
-// word.
+// word. Products with those matrices take the same way.
 class HeldSolves {
  public:
   // `factor_bytes` says how much of the worker's memory the jobs' factors take.

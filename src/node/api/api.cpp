@@ -143,6 +143,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"POST", "/v1/jobs/{id}/senders", &Api::hear_sender},
     {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
     {"POST", "/v1/jobs/{id}/solve", &Api::solve},
+    {"POST", "/v1/jobs/{id}/multiply", &Api::solve},
     {"POST", "/v1/jobs/{id}/pin", &Api::pin},
     {"GET", "/v1/jobs/{id}/result", &Api::result},
     {"GET", "/v1/jobs/{id}/scales", &Api::scales},

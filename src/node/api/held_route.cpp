@@ -1,4 +1,4 @@
-// The routes for held factors: a solve, and the pin of their matrix.
+// The routes for held factors: a solve or a product, and the pin of their matrix.
 
 #include <fmt/ranges.h>
 
@@ -35,6 +35,7 @@ SolveHeld order_in(const HttpRequest& request) {
       request, {"input", "sha256", "rhs_count", "first_rhs", "host", "dtype", "transpose", "rhs_rounding"});
   SolveHeld order;
   order.set_user(request.caller.name);
+  order.set_multiplies(request.path[3] == "multiply");
   order.set_rhs_count(parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")));
   order.set_first_rhs(
       std::min(kGiB - 1, parse_number<Index>("first_rhs", parameter(request, "first_rhs", "0"))));
@@ -80,18 +81,20 @@ Json document_of(const SolvedHeld& solved, const std::vector<Member>& hosts) {
   Json listed = Json::array();
   for (const Member& host : hosts)
     listed.push_back({{"name", host.name}, {"site", host.site}, {"address", host.api_address}});
+  Json document = {{"result_sha256", to_hex(solved.result_sha256())},
+                   {"passes", solved.passes()},
+                   {"resident", solved.resident()},
+                   {"ready", solved.ready()},
+                   {"hosts", listed}};
+  if (solved.multiplied()) return document;
   const pb::Accuracy& accuracy = solved.accuracy();
-  return {{"result_sha256", to_hex(solved.result_sha256())},
-          {"backward_error", accuracy.backward_error()},
-          {"componentwise_error", accuracy.componentwise_error()},
-          {"forward_error_estimate", accuracy.forward_error_estimate()},
-          {"digits_needed", accuracy.digits_needed()},
-          {"condition_estimate", accuracy.condition_estimate()},
-          {"warning", accuracy.warning()},
-          {"passes", solved.passes()},
-          {"resident", solved.resident()},
-          {"ready", solved.ready()},
-          {"hosts", listed}};
+  document.update({{"backward_error", accuracy.backward_error()},
+                   {"componentwise_error", accuracy.componentwise_error()},
+                   {"forward_error_estimate", accuracy.forward_error_estimate()},
+                   {"digits_needed", accuracy.digits_needed()},
+                   {"condition_estimate", accuracy.condition_estimate()},
+                   {"warning", accuracy.warning()}});
+  return document;
 }
 
 }  // namespace

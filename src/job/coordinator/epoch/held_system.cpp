@@ -3,6 +3,7 @@
 #include "job/coordinator/epoch/saved_batches.hpp"
 #include "job/protocol/batch.hpp"
 #include "job/protocol/refinement_memory.hpp"
+#include "numeric/system/plain_product.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::job {
@@ -25,6 +26,7 @@ class Answerer {
 
   HeldAnswer answer(const wire::SolveHeld& request, const Buffer& b) {
     const pb::Job job = load_case(request);
+    if (request.multiplies()) return multiply(job, b);
     const pb::Attempt& attempt = *job.attempts().rbegin();
     if (!scheduler::may_reuse(job, attempt))
       throw Failure(error(Code::failed, "the factors are in the scales of the other transposition"));
@@ -58,6 +60,31 @@ class Answerer {
   }
 
  private:
+  // Aᵀ·X = conj(Aᴴ·conj(X)), and Sᴴ = C·Aᴴ·R.
+  HeldAnswer multiply(const pb::Job& job, const Buffer& x) const {
+    const numeric::RemoteSystem<E>& system = matrix_.system;
+    const numeric::Scaling& scaling = system.scaling;
+    numeric::ScaledMatrix<E> scaled{system.multiply, {}, scaling.row_exponents, system.compute};
+    if (job.options().transpose()) {
+      scaled = {std::bind_front(matrix_.multiply_adjoint, std::cref(scaling)), scaling.row_exponents,
+                scaling.col_exponents, system.compute};
+    }
+    const auto turned = [&](numeric::View<const E> from) {
+      const Matrix<E> to = numeric::transposed<E>(from);
+      if (job.options().transpose() && !job.options().conjugate())
+        for (E& entry : to.buffer().template as<E>()) entry = numeric::conjugate(entry);
+      return to;
+    };
+    Matrix<E> columns;
+    offload(Lane::io,
+            [&] { columns = turned(Matrix<E>(x, job.rhs_count() * columns_per_rhs(job), job.n())); });
+    const Matrix<E> y = numeric::plain_product<E>(scaled, columns);
+    HeldAnswer product{{.verdict = Verdict::solved}};
+    product.findings.passes = 1;
+    offload(Lane::io, [&] { product.x = turned(y).buffer(), product.x_sha256 = sha256(product.x.view()); });
+    return product;
+  }
+
   // The gate has seen copies. So the digest of x counts only if this b and this x are what it saw and passed.
   static Digest confirm(const Buffer& b, const Buffer& x, Index place, std::uint64_t checksum_change) {
     Digest digest;

@@ -15,7 +15,8 @@ struct HeldAnswer {
 };
 
 // Answers one request after another, with the search, the gate and the verdict of a job. It fails with
-// `failed` if its factors do not serve the request's transposition. Waits in a fiber, and throws Failure.
+// `failed` if its factors do not serve the request's transposition. A request for a product gets that as
+// its x. Waits in a fiber, and throws Failure.
 using HeldSystem = std::function<HeldAnswer(const wire::SolveHeld& request, const Buffer& b)>;
 
 template <numeric::Entry E>

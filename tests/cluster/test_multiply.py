@@ -1,0 +1,137 @@
+"""Products with a stored matrix, through each interface, for each form of a matrix, and through faults."""
+
+import pickle
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+from common import BAD_INPUT, NO_SUCH_JOB, WAYWARD, WIDTH, Example, NewCluster, new_id
+from scipy.sparse.linalg import gmres
+from test_held import N, numbers
+
+import farsolve
+from farsolve_lab import Cluster, wait_until
+from farsolve_lab.system import Array
+
+pytestmark = pytest.mark.usefixtures("configured")
+
+
+def assert_is_product(y: Array, a: Array, x: Array, trans: int = 0) -> None:
+    """Entry by entry, to a few roundings of its terms."""
+    a = (a, a.T, a.conj().T)[trans]
+    wide = np.result_type(a, x, np.longdouble)
+    assert y.shape == x.shape and y.dtype == np.result_type(a, x, float)
+    assert np.all(np.abs(y - a.astype(wide) @ x) <= 4e-15 * (np.abs(a) @ np.abs(x)))
+
+
+def multiply_in_each_form(job: farsolve.Job, a: Array) -> None:
+    for trans in range(3):
+        for x in numbers(len(a)), numbers(len(a), 7, dtype=complex):
+            assert_is_product(job.multiply(x, transpose=trans > 0, conjugate=trans == 2), a, x, trans)
+
+
+def test_the_command_writes_the_product_or_nothing(cluster: Cluster, scratch: Path) -> None:
+    a, x, name = numbers(N, N, dtype=complex), numbers(N, 3), new_id()
+    given, y = scratch / "X.npy", scratch / "Y.npy"
+    farsolve.submit(a, x, id=name, keep="1h")
+    for wrong, advice in (x[1:], "X has the wrong length"), (x * np.nan, "X"), (x * 3e307, "too large"):
+        np.save(given, wrong)
+        refusal = cluster.run("multiply", "--matrix-of", name, given, "-o", y)
+        assert refusal.code == BAD_INPUT and advice in refusal.stderr and not y.exists()
+    np.save(given, x)
+    assert cluster.run("multiply", "--matrix-of", name, given, "-o", given).code == BAD_INPUT
+    assert cluster.run("multiply", "--matrix-of", new_id(), given, "-o", y).code == NO_SUCH_JOB
+    for trans, flags in enumerate(([], ["--transpose"], ["--transpose", "--conjugate"])):
+        cluster.ask("multiply", "--matrix-of", name, given, "-o", y, *flags)
+        assert_is_product(np.load(y), a, x, trans)
+
+
+def test_products_keep_their_digits_in_any_units() -> None:
+    units = 10.0 ** np.linspace(-60, 60, N)
+    a = units[:, None] * numbers(N, N)
+    with farsolve.lu_factor(a) as lu:
+        for trans in 0, 1:
+            for x in np.eye(N), numbers(N, 2) * [1e-200, 1e200], numbers(N) * units**3, np.zeros(N):
+                assert_is_product(lu.multiply(x, trans), a, x, trans)
+        many = numbers(N, 12000)
+        assert np.allclose(lu.multiply(many) / units[:, None], numbers(N, N) @ many)
+        assert lu.multiply(np.ones((N, 0))).shape == (N, 0)
+
+
+def test_operators_serve_scipy_and_refuse_what_is_wrong() -> None:
+    a, b = numbers(N, N, dtype=complex) + 60 * np.eye(N), numbers(N, dtype=complex)
+    job = pickle.loads(pickle.dumps(farsolve.submit(a, b, keep="1h")))
+    for held in job, farsolve.lu_attach(job.id):
+        forward, inverse = held.operator(), held.inverse_operator()
+        assert np.allclose(a @ gmres(forward, b, M=inverse, atol=0)[0], b)
+        assert np.allclose(forward.T @ b, a.T @ b) and np.allclose(inverse.H @ a.conj().T, np.eye(N))
+    for wrong in b[1:], b * np.inf, 1.0, np.ones((N, 2, 2)), ["one"] * N:
+        with pytest.raises(farsolve.InvalidInput, match="X"):
+            job.multiply(wrong)
+    with pytest.raises(farsolve.InvalidInput, match="conjugate needs transpose"):
+        job.multiply(b, conjugate=True)
+    with pytest.raises(farsolve.SingularMatrix):
+        farsolve.submit(np.ones((N, N)), b).multiply(b)
+    job.delete()
+    with pytest.raises(farsolve.NoSuchJob):
+        job.multiply(b)
+
+
+def test_each_product_confirms_rights_and_quota(cluster: Cluster) -> None:
+    ann, bob, a, x = "a" + new_id()[:8], "b" + new_id()[:8], numbers(N, N), numbers(N)
+    owner, reader = (farsolve.Client(cluster.add_user(name, max_jobs=1).config) for name in (ann, bob))
+    lent = owner.submit(a, x, id="lent", keep="1h")
+    lent.share(bob)
+    borrowed = reader.attach(f"{ann}/lent")
+    assert_is_product(borrowed.multiply(x), a, x)
+    cluster.ask("user", "set", bob, max_stored_gb=1e-6)
+    with pytest.raises(farsolve.OverQuota):
+        borrowed.multiply(x)
+    cluster.ask("user", "set", bob, max_stored_gb=0)
+    lent.unshare(bob)
+    with pytest.raises((farsolve.NotAllowed, farsolve.NoSuchJob)):
+        borrowed.multiply(x)
+
+
+def test_a_model_is_multiplied_where_it_is_computed(scratch: Path) -> None:
+    (scratch / "data").write_text(f"{N} real")
+    i = np.arange(N)[:, None]
+    job = farsolve.submit(farsolve.Model(WAYWARD, scratch / "data", 1), np.ones(N), keep="1h")
+    multiply_in_each_form(job, 5 * np.eye(N) + 1 / (1 + (i - i.T)**2 + i / N))
+
+
+def test_spread_matrices_give_right_products_while_a_reader_is_killed(new_cluster: NewCluster,
+                                                                      example: Example) -> None:
+    cluster = new_cluster(settings={"resident_share": 0})
+    client = farsolve.Client(cluster.config)
+    a, x = np.load(example("helmholtz", 600).a), numbers(600, 2)
+    coded = client.submit(a, x, method="low-rank", panel_width=WIDTH, coding="coded", keep="1h")
+    multiply_in_each_form(coded, a)
+    changed = a.copy()
+    changed[7] *= 2
+    multiply_in_each_form(coded.submit(x, rows=([7], changed[7:8]), keep="1h"), changed)
+    plain = numbers(600, 600)
+    raw = client.submit(plain, x, method="dense", panel_width=WIDTH, coding="raw", keep="1h")
+    multiply_in_each_form(raw, plain)
+    many = numbers(600, 3000)
+    assert np.allclose(raw.multiply(many), plain @ many)
+
+    made: list[None] = []
+    enough = np.inf
+
+    def keep_multiplying() -> None:
+        while len(made) < enough:
+            job, matrix = ((coded, a), (raw, plain))[len(made) % 2]
+            trans = len(made) // 2 % 2
+            assert_is_product(job.multiply(x, transpose=trans > 0), matrix, x, trans)
+            made.append(None)
+
+    with ThreadPoolExecutor() as pool:
+        products = pool.submit(keep_multiplying)
+        try:
+            wait_until(lambda: len(made) >= 2 or products.done(), "the first products")
+            cluster.kill(cluster.workers()[1])
+        finally:
+            enough = len(made) + 6
+        products.result()
