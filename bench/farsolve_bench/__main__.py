@@ -14,7 +14,7 @@ from . import (answer, burst, compare, crowd, dashboard, day, formats, gallery, 
                upload)
 from . import bad_links, beside_uploads
 from . import patches
-from . import computed, held, here
+from . import computed, held, here, history
 from . import stand_ins
 from .case import ROOT, Case
 from .disturbances import KINDS
@@ -210,6 +210,11 @@ def add_overheads(commands: Commands) -> None:
     idle.add_argument("--window", type=float, default=15, help="seconds for which an idle cluster is watched")
     idle.add_argument("--rest", type=float, default=45, help="seconds before that, from the start or the job")
     idle.add_argument("--kill", action="store_true", help="a worker, a quarter of the way through the job")
+
+    stored = command(commands, "history", "what stored jobs cost", cluster_options,
+                     lambda asked: history.benchmark(Case.of(asked), sorted(asked.jobs), asked.window))
+    stored.add_argument("--jobs", nargs="+", type=int, default=[3000], help="on one cluster, in turn")
+    stored.add_argument("--window", type=float, default=10, help="seconds of idling that are measured")
 
     tabs = command(commands, "dashboard", "what open tabs cost", cluster_options,
                    lambda asked: dashboard.benchmark(Case.of(asked), asked.jobs, asked.absent_workers,

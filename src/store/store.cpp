@@ -173,12 +173,11 @@ Bytes Store::bytes_per_worker_with_all_live(Bytes size) const {
 
 Usage Store::usage() const {
   Usage usage{.evictable = parts_->collector ? parts_->collector->evictable() : 0};
-  for (const std::string& bucket : parts_->local_store.buckets()) {
-    const LocalStore::BucketState state = *parts_->local_store.state(bucket);
+  parts_->local_store.for_each_state([&](const std::string&, const LocalStore::BucketState& state) {
     usage.stored += state.bytes;
     usage.pieces += state.pieces;
     usage.buckets += state.pieces > 0;
-  }
+  });
   return usage;
 }
 

@@ -34,6 +34,12 @@ def test_the_upkeep_benchmark_watches_a_cluster_before_during_and_after_a_job() 
 
 
 @pytest.mark.wan
+def test_the_history_benchmark_counts_the_stored_jobs_after_a_restart() -> None:
+    report = Running(BENCH, "history", "--workers", 4, "--jobs", 12, "--window", 0.5).wait().checked()
+    assert "\n| 12 " in report.stdout
+
+
+@pytest.mark.wan
 def test_the_layouts_benchmark_uploads_and_solves_in_each_layout() -> None:
     report = Running(BENCH, "layouts", "-n", 500, "--workers", 4, "--repeats", 1, "--grid", 2, 2)
     assert report.wait().checked().stdout.count("\n| ") == 2 + 5

@@ -21,6 +21,11 @@ std::vector<Transaction::Condition> is_unchanged(const std::string& id, const Se
   return {{record_key(id), seen.record_revision}, {key_of(id, kUsed), seen.uses_revision}};
 }
 
+std::string id_in(const Entry& entry) {
+  const std::string path = kMatrices.name(entry);
+  return from_hex(path.substr(0, path.find('/'))).value();
+}
+
 void take(const Entry& entry, SeenMatrix& matrix) {
   const std::string path = kMatrices.name(entry), name = path.substr(path.find('/') + 1);
   if (name == kRecord) matrix.record = decode<pb::Matrix>(entry), matrix.record_revision = entry.modified;
@@ -87,11 +92,31 @@ std::map<std::string, SeenMatrix> MatrixTable::list() {
   const auto served_at_s = served_at();
   std::map<std::string, SeenMatrix> all;
   for (const Entry& entry : read_in_pages(etcd_, kMatrices.all(), kEntriesPerPage)) {
-    const std::string path = kMatrices.name(entry);
-    take(entry, all[from_hex(path.substr(0, path.find('/'))).value()]);
+    take(entry, all[id_in(entry)]);
   }
   for (auto& [id, matrix] : all) matrix.served_at_s = served_at_s;
   return all;
+}
+
+// The keys are in the order of the ids.
+std::map<std::string, SeenMatrix> MatrixTable::list(const std::set<std::string>& ids) {
+  std::map<std::string, SeenMatrix> found;
+  if (ids.empty()) return found;
+  const auto served_at_s = served_at();
+  for (const std::string& id : ids) found[id].served_at_s = served_at_s;
+  KeyRange left{"", keys_of_matrix(*ids.rbegin()).end};
+  for (auto next = ids.begin(); next != ids.end();) {
+    left.begin = std::max(left.begin, keys_of_matrix(*next).begin);
+    const Outcome seen = etcd_.commit({.reads = {{left, kEntriesPerPage}}}).value();
+    const std::vector<Entry>& page = seen.reads[0];
+    for (const Entry& entry : page) {
+      if (const auto matrix = found.find(id_in(entry)); matrix != found.end()) take(entry, matrix->second);
+    }
+    if (std::ssize(page) < kEntriesPerPage) break;
+    left.begin = KeyRange::only(page.back().key).end;
+    next = ids.lower_bound(id_in(page.back()));
+  }
+  return found;
 }
 
 std::optional<double> MatrixTable::served_at() {

@@ -49,6 +49,8 @@ class MatrixTable {
   SeenMatrix peek(const std::string& id);
   // By id. The pages are read at different times.
   std::map<std::string, SeenMatrix> list();
+  // The same, of these. It passes over long stretches of the others.
+  std::map<std::string, SeenMatrix> list(const std::set<std::string>& ids);
   std::optional<double> served_at();  // see kServedAtKey
 
   // Records that `worker` is about to erase that portion of a cache, if the bucket is a matrix's or a

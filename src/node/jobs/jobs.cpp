@@ -210,7 +210,9 @@ Result<JobPage> Jobs::list(const std::function<bool(const pb::Job&)>& wanted, co
     std::erase_if(jobs, [&](const pb::Job& job) { return withheld.contains(job.id()); });
     page.withheld.assign(withheld.begin(), withheld.end());
     std::ranges::stable_sort(jobs, {}, [](const pb::Job& job) { return job.timing().created_at_s(); });
-    auto matrices = table_.matrices().list();
+    std::set<std::string> matrix_ids;
+    for (const pb::Job& job : jobs) matrix_ids.insert(control::matrix_id_of(job));
+    auto matrices = table_.matrices().list(matrix_ids);
     for (pb::Job& job : jobs) {
       const control::Tenure matrix = tenure(job, matrices[control::matrix_id_of(job)]);
       if (job.state() != pb::DELETED) page.views.push_back({.job = std::move(job), .matrix = matrix});

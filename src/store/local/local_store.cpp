@@ -139,7 +139,7 @@ std::shared_ptr<void> LocalStore::on_whole_copy(CopyListener listener) {
 Status LocalStore::enqueue(const LoadedPiece& loaded, Terms terms) {
   const Piece& piece = loaded.piece;
   const std::string& name = piece.block.bucket;
-  Bucket& bucket = buckets_[name];
+  Bucket& bucket = bucket_named(name);
   touch(bucket);
   Appender& appender = appender_for(bucket, piece.label);
   const auto write = std::make_shared<Write>(Write{loaded, terms.frees_room, terms.may_free_nothing});
@@ -469,7 +469,7 @@ bool LocalStore::drop(const std::string& name, Portion portion, Index version) {
     const bool stays = portion == Portion::spares && slot->second.label.home;
     slot = stays ? std::next(slot) : forget(bucket, slot);
   }
-  if (bucket.slots.empty()) buckets_.erase(found);
+  if (bucket.slots.empty()) tell_watchers(bucket), buckets_.erase(found);
   tidy();
   return true;
 }
@@ -478,6 +478,18 @@ std::vector<std::string> LocalStore::buckets() const {
   std::vector<std::string> names;
   for (const auto& [name, bucket] : buckets_) names.push_back(name);
   return names;
+}
+
+void LocalStore::for_each_state(
+    const std::function<void(const std::string&, const BucketState&)>& visit) const {
+  for (const auto& [name, bucket] : buckets_) visit(name, bucket.state);
+}
+
+std::shared_ptr<std::set<std::string>> LocalStore::watch_buckets() {
+  const std::vector<std::string> all = buckets();
+  const auto changed = std::make_shared<std::set<std::string>>(all.begin(), all.end());
+  watchers_.push_back(changed);
+  return changed;
 }
 
 std::optional<LocalStore::BucketState> LocalStore::state(const std::string& bucket) const {
@@ -516,7 +528,7 @@ std::optional<LocalStore::Key> LocalStore::key_after(const std::string& bucket,
 
 void LocalStore::insert(const Record& record, const std::shared_ptr<Segment>& segment) {
   const auto& [id, shape, label] = record.piece;
-  Bucket& bucket = buckets_[id.bucket];
+  Bucket& bucket = bucket_named(id.bucket);
   const Key key = key_of(id, shape);
   if (const auto old = bucket.slots.find(key); old != bucket.slots.end()) forget(bucket, old);
   bucket.slots.emplace(key, Slot{label, segment, record.offset});
@@ -536,6 +548,7 @@ LocalStore::Slots::iterator LocalStore::forget(Bucket& bucket, Slots::iterator s
   bucket.state.bytes -= label.size;
   if (!label.home) bucket.state.spare_bytes -= label.size;
   mark_untidy(segment);
+  tell_watchers(bucket);
   return bucket.slots.erase(slot);
 }
 
@@ -546,7 +559,20 @@ const LocalStore::Slot* LocalStore::find(const BlockId& id, Shape shape) const {
   return slot == bucket->second.slots.end() ? nullptr : &slot->second;
 }
 
+LocalStore::Bucket& LocalStore::bucket_named(const std::string& name) {
+  const auto [found, is_new] = buckets_.try_emplace(name);
+  if (is_new) found->second.name = name;
+  return found->second;
+}
+
+void LocalStore::tell_watchers(const Bucket& bucket) {
+  for (const auto& watcher : watchers_) {
+    if (const auto changed = watcher.lock()) changed->insert(bucket.name);
+  }
+}
+
 void LocalStore::touch(Bucket& bucket) {
+  tell_watchers(bucket);
   bucket.state.version = ++last_version_;
   bucket.state.touched_at = runtime_.now();
 }

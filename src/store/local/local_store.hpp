@@ -81,6 +81,9 @@ class LocalStore {
   // How much of the disk would have to be free for a write that has lately had to yield.
   Bytes room_wanted() const;
   std::vector<std::string> buckets() const;
+  void for_each_state(const std::function<void(const std::string&, const BucketState&)>& visit) const;
+  // While the result lives, it gets the name of each bucket whose state changes. It begins with all of them.
+  std::shared_ptr<std::set<std::string>> watch_buckets();
   std::optional<BucketState> state(const std::string& bucket) const;
   std::vector<Piece> pieces_of(const BlockId& id) const;
   bool has_whole_copy(const BlockId& id) const {
@@ -120,6 +123,7 @@ class LocalStore {
   };
   using Slots = std::map<Key, Slot>;
   struct Bucket {
+    std::string name;
     BucketState state;
     Slots slots;
     std::map<std::pair<bool, Index>, Appender> appenders;  // by Label::home, and a number
@@ -145,7 +149,9 @@ class LocalStore {
   // Sets the segment aside, or takes it back. Throws Failure if the fault is not that file's.
   bool try_file(Segment& segment);
   const Slot* find(const BlockId& id, Shape shape) const;
+  Bucket& bucket_named(const std::string& name);
   void touch(Bucket& bucket);
+  void tell_watchers(const Bucket& bucket);
 
   // Files follow memory a moment later: indexes are rewritten, and segments without records removed.
   void mark_untidy(const std::shared_ptr<Segment>& segment);
@@ -165,6 +171,7 @@ class LocalStore {
   std::map<SegmentName, std::shared_ptr<Segment>> trimmed_;
   std::set<std::string> damaged_;
   std::weak_ptr<CopyListener> copy_listener_;
+  std::vector<std::weak_ptr<std::set<std::string>>> watchers_;
   std::uint64_t mark_ = runtime_.random();
   Index last_sequence_ = 0;
   Index last_version_ = 0;

@@ -13,6 +13,8 @@ namespace {
 using Series = pb::StoreReport::Series;
 using Reports = std::map<std::string, pb::StoreReport>;
 
+constexpr Index kMostPiecesAtAGlance = 32;
+
 std::uint64_t fingerprint(Index index, const Digest& digest) {
   return checksum(digest, std::uint64_t(index));
 }
@@ -186,6 +188,27 @@ std::vector<Member> workers_to_ask(const ClusterMap& cluster_map, const Inventor
   return workers;
 }
 
+template <class Request>
+std::vector<Inventory> ask_about_many(Peers& peers, std::span<const std::string> buckets, Peers::Wait wait) {
+  const auto cluster_map = peers.confirmed_cluster_map();
+  Request request;
+  request.mutable_buckets()->Assign(buckets.begin(), buckets.end());
+  auto replies = peers.ask<pb::StoreReports>(cluster_map->live(), request, wait);
+  std::erase_if(replies,
+                [&](const auto& reply) { return reply.second.reports_size() != request.buckets_size(); });
+  std::vector<Inventory> results(buckets.size(), Inventory{cluster_map});
+  offload(Lane::io, [&] {
+    for (int i = 0; i < request.buckets_size(); ++i) {
+      Reports open;
+      for (auto& [worker, reply] : replies) {
+        if (reply.reports(i).mark() != 0) open[worker] = std::move(*reply.mutable_reports(i));
+      }
+      add_up(buckets[i], std::move(open), results[i]);
+    }
+  });
+  return results;
+}
+
 }  // namespace
 
 pb::StoreReport report(const LocalStore& local_store, const std::string& bucket, Index digest_limit) {
@@ -277,21 +300,21 @@ Inventory take_inventory(Peers& peers, const std::string& bucket, const Inventor
 
 std::vector<Inventory> take_inventories(Peers& peers, std::span<const std::string> buckets,
                                         Peers::Wait wait) {
-  const auto cluster_map = peers.confirmed_cluster_map();
-  pb::StoreInventories request;
-  request.mutable_buckets()->Assign(buckets.begin(), buckets.end());
-  auto replies = peers.ask<pb::StoreReports>(cluster_map->live(), request, wait);
-  std::erase_if(replies,
-                [&](const auto& reply) { return reply.second.reports_size() != request.buckets_size(); });
-  std::vector<Inventory> results(buckets.size(), Inventory{cluster_map});
-  offload(Lane::io, [&] {
-    for (int i = 0; i < request.buckets_size(); ++i) {
-      Reports open;
-      for (auto& [worker, reply] : replies) open[worker] = std::move(*reply.mutable_reports(i));
-      add_up(buckets[i], std::move(open), results[i]);
-    }
-  });
-  return results;
+  return ask_about_many<pb::StoreInventories>(peers, buckets, wait);
+}
+
+std::vector<Inventory> glance_at(Peers& peers, std::span<const std::string> buckets) {
+  return ask_about_many<pb::StoreGlance>(peers, buckets, Peers::Wait::for_failure_timeout);
+}
+
+pb::StoreReports glance(const LocalStore& local_store, const pb::StoreGlance& request) {
+  pb::StoreReports reply;
+  for (const std::string& bucket : request.buckets()) {
+    const auto state = local_store.state(bucket);
+    const bool is_small = !state || state->pieces <= kMostPiecesAtAGlance;
+    *reply.add_reports() = is_small ? report(local_store, bucket, kLargestNumber) : pb::StoreReport();
+  }
+  return reply;
 }
 
 bool is_conclusive(Index answers, const ClusterMap& cluster_map) {

@@ -3,6 +3,7 @@
 #include <set>
 #include <span>
 
+#include "farsolve/glance.pb.h"
 #include "store/coding/block_health.hpp"
 #include "store/local/local_store.hpp"
 #include "store/remote/peers.hpp"
@@ -32,8 +33,11 @@ struct InventoryOptions {
 Inventory take_inventory(Peers& peers, const std::string& bucket, const InventoryOptions& options);
 // Of buckets with few blocks, in one call to each worker. Pins them.
 std::vector<Inventory> take_inventories(Peers& peers, std::span<const std::string> buckets, Peers::Wait wait);
+// The same, but it pins nothing. A worker that has many pieces of a bucket counts as silent about it.
+std::vector<Inventory> glance_at(Peers& peers, std::span<const std::string> buckets);
 
-// One worker's answer.
+// One worker's answers.
+pb::StoreReports glance(const LocalStore& local_store, const pb::StoreGlance& request);
 pb::StoreReport report(const LocalStore& local_store, const std::string& bucket, Index digest_limit);
 
 // Whether so many workers answered that what they lack is gone, and not just out of reach.

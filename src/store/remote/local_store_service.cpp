@@ -54,6 +54,8 @@ LocalStoreService::LocalStoreService(Rpc& rpc, LocalStore& local_store, std::fun
                                     }
                                     return reply;
                                   }),
+      serve<pb::StoreGlance>(
+          rpc, [this](const pb::StoreGlance& request) { return glance(local_store_, request); }),
       serve<pb::StoreErase>(rpc,
                             [this](const pb::StoreErase& request) {
                               for (const auto& block : request.blocks())
@@ -203,13 +205,13 @@ pb::StoreRoom LocalStoreService::room(const pb::StoreAskRoom& request) const {
 
 pb::StoreBuckets LocalStoreService::list(const pb::StoreList& request) const {
   pb::StoreBuckets reply;
-  for (const std::string& bucket : local_store_.buckets()) {
-    if (!bucket.starts_with(request.prefix()) || local_store_.state(bucket)->pieces == 0) continue;
-    const Seconds untouched = now() - local_store_.state(bucket)->touched_at;
-    if (request.touched_within_s() > 0 && untouched.count() > request.touched_within_s()) continue;
+  local_store_.for_each_state([&](const std::string& bucket, const LocalStore::BucketState& state) {
+    if (!bucket.starts_with(request.prefix()) || state.pieces == 0) return;
+    const Seconds untouched = now() - state.touched_at;
+    if (request.touched_within_s() > 0 && untouched.count() > request.touched_within_s()) return;
     if (request.shards() <= 1 || shard_of(bucket, request.shards()) == request.shard())
       reply.add_buckets(bucket);
-  }
+  });
   return reply;
 }
 

@@ -50,16 +50,17 @@ void ChangeNotifier::raise(const pb::StoreAlert& alert) {
 
 std::set<std::string> ChangeNotifier::take_changes() {
   std::set<std::string> changed = local_store_.take_damaged();
-  for (const std::string& bucket : local_store_.buckets()) {
-    const LocalStore::BucketState state = *local_store_.state(bucket);
+  std::erase_if(*touched_, [&](const std::string& bucket) {
+    const auto state = local_store_.state(bucket);
+    if (!state) {
+      if (pieces_told_.erase(bucket) > 0) changed.insert(bucket);
+      return true;
+    }
     Index& told = pieces_told_[bucket];
-    if (told == state.pieces || now() - state.touched_at < kQuiet) continue;
-    told = state.pieces;
+    if (told == state->pieces) return true;
+    if (now() - state->touched_at < kQuiet) return false;
+    told = state->pieces;
     changed.insert(bucket);
-  }
-  std::erase_if(pieces_told_, [&](const auto& entry) {
-    if (local_store_.state(entry.first)) return false;
-    changed.insert(entry.first);
     return true;
   });
   return changed;

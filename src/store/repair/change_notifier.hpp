@@ -24,6 +24,7 @@ class ChangeNotifier {
   Peers& peers_;
   LocalStore& local_store_;
   std::map<std::string, Index> pieces_told_;
+  const std::shared_ptr<std::set<std::string>> touched_ = local_store_.watch_buckets();
   Scope scope_;
 };
 

@@ -43,7 +43,7 @@ GarbageCollector::GarbageCollector(Runtime& runtime, Rpc& rpc, Peers& peers, Dis
       announce_(std::move(announce)),
       scope_(runtime) {
   listeners_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
-    if (local_store_.state(hint.bucket())) verdicts_[hint.bucket()].hinted = true;
+    if (local_store_.state(hint.bucket())) hinted_.insert(hint.bucket());
   }));
   listeners_.push_back(rpc.listen<pb::StoreMakeRoom>([this](const Address&, const auto& request, Buffer) {
     if (request.free() < room_asked_for()) return;
@@ -70,8 +70,8 @@ Bytes GarbageCollector::kept_free(LocalStore::Portion portion, Bytes total) cons
 Bytes GarbageCollector::evictable() const {
   Bytes sum = 0;
   for (const auto& [bucket, verdict] : verdicts_) {
-    const auto state = local_store_.state(bucket);
-    if (state && verdict.retention == Retention::cache) sum += state->bytes;
+    if (verdict.retention != Retention::cache) continue;
+    if (const auto state = local_store_.state(bucket)) sum += state->bytes;
   }
   return sum;
 }
@@ -87,28 +87,42 @@ bool GarbageCollector::has_turn_for_hint() {
   return hint_turn_at_.reset(), true;
 }
 
-void GarbageCollector::collect() {
-  std::erase_if(verdicts_, [&](const auto& entry) { return !local_store_.state(entry.first); });
-  std::vector<std::pair<Bytes, std::string>> due;
-  std::vector<std::string> asked;
-  for (const std::string& bucket : local_store_.buckets()) {
+void GarbageCollector::find_due() {
+  const auto consider = [&](const std::string& bucket) {
+    if (is_due(bucket)) due_.emplace(local_store_.state(bucket)->bytes, bucket);
+  };
+  std::erase_if(*touched_, [&](const std::string& bucket) {
     const auto state = local_store_.state(bucket);
-    if (!state || !is_settled(*state)) continue;
-    const Verdict& verdict = verdicts_[bucket];
-    if (verdict.hinted) {
-      asked.push_back(bucket);
-    } else if (verdict.due <= now() || verdict.version != state->version) {
-      due.emplace_back(state->bytes, bucket);
-    }
-  }
+    if (state) return is_settled(*state) && (consider(bucket), true);
+    if (const auto gone = verdicts_.extract(bucket)) resting_.erase({gone.mapped().due, bucket});
+    hinted_.erase(bucket);
+    return true;
+  });
+  while (!resting_.empty() && resting_.begin()->first <= now())
+    consider(resting_.extract(resting_.begin()).value().second);
+}
+
+bool GarbageCollector::is_due(const std::string& bucket) {
+  const auto state = local_store_.state(bucket);
+  if (!state || !is_settled(*state)) return false;
+  const Verdict& verdict = verdicts_[bucket];
+  return verdict.due <= now() || verdict.version != state->version;
+}
+
+void GarbageCollector::collect() {
+  find_due();
+  std::vector<std::string> asked;
+  std::ranges::copy_if(hinted_, std::back_inserter(asked),
+                       [&](const std::string& bucket) { return is_settled(*local_store_.state(bucket)); });
   if (!asked.empty() && !has_turn_for_hint()) asked.clear();
-  if (due.empty() && asked.empty()) return;
+  if (due_.empty() && asked.empty()) return;
 
   workers_ = std::max<Index>(1, std::ssize(peers_.cluster_map()->ring()));
-  std::ranges::sort(due, std::greater());
   next_routine_ask_ = std::max(next_routine_ask_, now() - kTick);
-  for (const auto& [bytes, bucket] : due) {
-    if (next_routine_ask_ > now()) break;
+  while (!due_.empty() && next_routine_ask_ <= now()) {
+    const std::string bucket = due_.extract(due_.begin()).value().second;
+    // A hinted one has a turn of its own.
+    if (hinted_.contains(bucket) || !is_due(bucket) || std::ranges::count(asked, bucket) > 0) continue;
     next_routine_ask_ += Seconds(double(workers_) / kRoutineAsksPerSecond);
     asked.push_back(bucket);
   }
@@ -125,8 +139,16 @@ void GarbageCollector::evict(LocalStore::Portion portion, Bytes wanted_free) {
   }
   const bool can_wait = now() - short_since_.try_emplace(portion, now()).first->second < kGrace + kTick;
   std::vector<std::pair<Index, std::string>> oldest_first;
-  for (const std::string& bucket : local_store_.buckets()) {
-    oldest_first.emplace_back(local_store_.state(bucket)->newest_segment, bucket);
+  if (portion == Portion::spares) {
+    for (const auto& [bucket, verdict] : verdicts_) {
+      const auto state = verdict.retention == Retention::cache ? local_store_.state(bucket) : std::nullopt;
+      if (state && (state->spare_bytes > 0 || !is_settled(*state)))
+        oldest_first.emplace_back(state->newest_segment, bucket);
+    }
+  } else {
+    local_store_.for_each_state([&](const std::string& bucket, const LocalStore::BucketState& state) {
+      oldest_first.emplace_back(state.newest_segment, bucket);
+    });
   }
   std::ranges::sort(oldest_first);
   for (const auto& [age, bucket] : oldest_first) {
@@ -160,13 +182,15 @@ bool GarbageCollector::is_worth_asking(const std::string& bucket, const LocalSto
 
 std::optional<Retention> GarbageCollector::ask(const std::string& bucket,
                                                const LocalStore::BucketState& state, Retention confirm_from) {
-  const bool hinted = std::exchange(verdicts_[bucket].hinted, false);
+  const bool hinted = hinted_.erase(bucket) > 0;
   const auto answer = retention_(bucket, confirm_from);
   Verdict& verdict = verdicts_[bucket];
   const auto before = std::exchange(verdict.retention, answer ? std::optional(answer.value()) : std::nullopt);
   verdict.version = state.version;
   verdict.asked_at = now();
+  resting_.erase({verdict.due, bucket});
   verdict.due = now() + interval(state);
+  resting_.emplace(verdict.due, bucket);
   if (!answer) return std::nullopt;
 
   if (!hinted && before && before != verdict.retention) {

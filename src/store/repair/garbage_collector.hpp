@@ -31,10 +31,11 @@ class GarbageCollector {
     Instant asked_at{};
     Instant due{};
     Instant spares_stay_until{};
-    bool hinted = false;
   };
 
   bool has_turn_for_hint();
+  void find_due();
+  bool is_due(const std::string& bucket);
   void collect();
   void evict(LocalStore::Portion portion, Bytes wanted_free);
   bool is_worth_asking(const std::string& bucket, const LocalStore::BucketState& state,
@@ -52,6 +53,11 @@ class GarbageCollector {
   AskRetention retention_;
   AnnounceEviction announce_;
   std::map<std::string, Verdict> verdicts_;
+  // So that a tick costs what has changed, and not what is stored. Each bucket is in one of the first three.
+  const std::shared_ptr<std::set<std::string>> touched_ = local_store_.watch_buckets();
+  std::set<std::pair<Instant, std::string>> resting_;
+  std::set<std::pair<Bytes, std::string>, std::greater<>> due_;  // and some that no longer are
+  std::set<std::string> hinted_;
   std::map<LocalStore::Portion, Instant> short_since_;
   Index workers_ = 1;
   std::optional<Instant> hint_turn_at_;

@@ -27,6 +27,8 @@ constexpr Seconds kRetryAfter{15};
 // What must be kept waits for the end of a round of inspections, so caches begin no repair later in it.
 constexpr Seconds kTimeForCaches{5};
 constexpr Index kBucketsAtOnce = 4;
+// Fewer are soon inspected one by one.
+constexpr Index kLeastAtAGlance = 32, kMostAtAGlance = 256;
 constexpr std::size_t kRepairsPerWorker = 8;
 // After the workers have last changed, and between the passes over a bucket. The next listing brings more.
 constexpr Seconds kTrimAfter{10};
@@ -134,9 +136,21 @@ void RepairScanner::scan() {
       if (watched.due && *watched.due <= now()) due.push_back(bucket);
     }
     if (due.empty()) continue;
+    if (std::ssize(due) >= kLeastAtAGlance) {
+      std::ignore = for_each_index(ceil_div(std::ssize(due), kMostAtAGlance), kBucketsAtOnce, [&](Index i) {
+        const auto rest = std::span(due).subspan(i * kMostAtAGlance);
+        pass_the_healthy(rest.first(std::min(kMostAtAGlance, std::ssize(rest))));
+      });
+      std::erase_if(due, [&](const std::string& bucket) { return !watched_buckets_.at(bucket).due; });
+    }
     round_began_ = now();
-    std::ignore = for_each_index(std::ssize(due), kBucketsAtOnce,
-                                 [&](Index i) { inspect(due[i], watched_buckets_.at(due[i])); });
+    // A worker that has just started knows only itself, and takes every bucket for its own.
+    const auto has_grown = [&] {
+      return peers_.cluster_map()->workers().size() > cluster_map->workers().size();
+    };
+    std::ignore = for_each_index(std::ssize(due), kBucketsAtOnce, [&](Index i) {
+      if (!has_grown()) inspect(due[i], watched_buckets_.at(due[i]));
+    });
   }
 }
 
@@ -179,6 +193,26 @@ void RepairScanner::review_hold(const ClusterMap& cluster_map) {
   if (std::exchange(excused_, latest) == latest) return;
   for (auto& [bucket, watched] : watched_buckets_) {
     if (watched.is_held) watched.due = now();
+  }
+}
+
+void RepairScanner::pass_the_healthy(std::span<const std::string> buckets) {
+  const Instant began = now();
+  const std::vector<Inventory> all = glance_at(peers_, buckets);
+  for (std::size_t i = 0; i < buckets.size(); ++i) {
+    const Inventory& found = all[i];
+    const ClusterMap& cluster_map = *found.cluster_map;
+    const auto is_healthy = [&](const auto& block) {
+      const BlockHealth& health = block.second;
+      return health.is_readable() && !health.needs_repair(cluster_map, Purpose::repair) &&
+             health.has_its_copies(cluster_map, Purpose::copies) && !has_surplus(health, cluster_map);
+    };
+    if (found.block_health.empty() || !shows_all_protected(found, Purpose::put) ||
+        !std::ranges::all_of(found.block_health, is_healthy))
+      continue;
+    probe("store.passed_at_a_glance");
+    protection_checker_.note(buckets[i], found, began);
+    watched_buckets_.at(buckets[i]) = {.safe_in = cluster_map.membership_hash(), .counts = true};
   }
 }
 

@@ -41,6 +41,8 @@ class RepairScanner {
   void scan();
   void list_watched_buckets(const ClusterMap& cluster_map);
   void review_hold(const ClusterMap& cluster_map);
+  // Settles those that are safe whatever their retention, many in each call, and so without the voters.
+  void pass_the_healthy(std::span<const std::string> buckets);
   void inspect(const std::string& bucket, WatchedBucket& watched);
   // Returns those of `wanting` to repair now, and sets when the others will be due.
   static std::vector<BlockId> review(const Inventory& found, const std::vector<BlockId>& wanting,

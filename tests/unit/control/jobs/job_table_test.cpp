@@ -46,6 +46,25 @@ TEST(JobTable, AnIdBelongsToItsFirstJob) {
   });
 }
 
+TEST(JobTable, ListsSomeMatricesWholeAcrossPagesAndGaps) {
+  with_table([](JobTable& jobs, KeyValue& etcd) {
+    // An id that begins another, a matrix of over a page, and stretches of over a page between those asked
+    // for.
+    for (int matrix = 0; matrix < 3000; ++matrix) {
+      Transaction uses;
+      for (int use = 0; use < (matrix == 1700 ? 1500 : 1); ++use) {
+        put_use(std::to_string(matrix), std::to_string(use), {}, uses);
+        etcd.commit(std::exchange(uses, {})).value();
+      }
+    }
+    auto found = jobs.matrices().list({"1", "10", "1700", "1701", "absent", "999"});
+    std::map<std::string, std::size_t> uses;
+    for (const auto& [id, matrix] : found) uses[id] = matrix.uses.size();
+    EXPECT_EQ(uses,
+              (decltype(uses){{"1", 1}, {"10", 1}, {"1700", 1500}, {"1701", 1}, {"999", 1}, {"absent", 0}}));
+  });
+}
+
 TEST(JobTable, AnEndedJobCanOnlyBeDeleted) {
   with_table([](JobTable& jobs, KeyValue&) {
     const Epoch epoch = start(jobs, "j");

@@ -49,6 +49,37 @@ TEST(Repair, RefillsDisksThatComeBackEmptyOrOldBeforeAnyoneNotices) {
   });
 }
 
+TEST(Repair, PassesManyHealthyBucketsAtAGlanceAndMendsTheOthers) {
+  constexpr Index kOld = 600, kNew = 20;
+  Cluster cluster(1, {2, 2, 2, 2}, Cluster::Upkeep::on);
+  cluster.run([&] {
+    std::vector<pb::StoreRequired> required;
+    const auto fill = [&](Index count) {
+      for (; count > 0; --count) {
+        const std::string bucket = fmt::format("result.{}", required.size());
+        cluster.fill(bucket, 1, 100);
+        required.emplace_back().set_bucket(bucket), required.back().set_count(1);
+      }
+      sleep_for(Seconds(30));
+    };
+    fill(kOld);
+    const auto old = cluster.world.node("w0003").drive().snapshot();
+    fill(kNew);
+    const Probe passed("store.passed_at_a_glance"), repaired("store.block_repaired");
+    cluster.world.node("w0003").wipe();
+    cluster.world.node("w0003").drive().roll_back(old);
+    cluster.world.node("w0003").restart();
+    sleep_for(Seconds(60));
+    EXPECT_GE(passed.count(), kOld);
+    EXPECT_GT(repaired.count(), 0);
+    EXPECT_EQ(passed.count() + repaired.count(), kOld + kNew);
+    const Protection found = cluster.on("w0000", [&](Store& store) { return store.protection(required); });
+    EXPECT_TRUE(found.complete);
+    EXPECT_EQ(found.blocks, kOld + kNew);
+    EXPECT_EQ(found.under_protected + found.unreadable, 0);
+  });
+}
+
 TEST(Repair, LeavesAloneAWorkerThatIsBackSoon) {
   for_seeds_with_upkeep(3, [](Cluster& cluster) {
     cluster.fill("matrix", 12);
