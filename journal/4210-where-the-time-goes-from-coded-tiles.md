@@ -1,0 +1,4 @@
+# Where the time goes from coded tiles
+
+**The questions, which only separate machines can answer.** [3700](3700-where-the-time-goes-at-the-full-size.md) left a solve of 125 s after the last byte. With the survey on arrival, products from the tiles' factors and a root whose steps overlap, what is left of it, and what do load cases take?
+Do those fit a worker's 4 GiB? Each needs all 256 machines, since a strip's size and the number of pauses that a phase meets cannot be scaled down together. The method is that of 3700.
