@@ -10,6 +10,7 @@
 #include "farsolve/helpers.pb.h"
 #include "job/passes/input_reader.hpp"
 #include "job/passes/scale_sums.hpp"
+#include "matrix/sources/part_blocks.hpp"
 
 namespace farsolve::job {
 
@@ -156,6 +157,10 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
   // A copy, since it may be replaced while it waits.
   if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene(false);
+  const bool is_shared = twins_share_ && task == wire::ReadParts::MULTIPLY && !common.has_company() &&
+                         shared.size() <= matrix::kMostSharedColumns * shape_.row_size() &&
+                         matrix::blocks_of(decode(parts_[0].block)).size() > 1;
+  if (is_shared) common.set_sharing(wire::ReadParts::FORWARDS);
   std::map<Index, WorkerId> taken_over;
   const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
   run_hedged_pass(peers_, parts_, common, tree,
@@ -169,7 +174,7 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
                         taken_over[part] = reader;
                     }
                   });
-  if (is_product && !common.has_company()) share_out(taken_over);
+  if (is_product && !common.has_company() && !is_shared) share_out(taken_over);
 }
 
 // A reader that was late is likely to be so again, and the other copies are in the page cache now. It keeps

@@ -37,6 +37,8 @@ class DistributedMatrix {
   // Unless it is empty, `convene` waits until a product with A may set out, and gives its company.
   using Convene = std::function<wire::Company(bool is_light)>;
   void keep_company(Convene convene) { convene_ = std::move(convene); }
+  // For the coordinator, if the matrix is coded and has no patches. See matrix/strip_shares.hpp.
+  void let_twins_share() { twins_share_ = true; }
   // One pass by the whole group.
   wire::InputPass request_for(wire::InputPass::Task task) const;
   With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
@@ -86,6 +88,7 @@ class DistributedMatrix {
   std::vector<PlacedPart> parts_;
   Semaphore reading_{1};  // a worker keeps only what was shared last
   Index passes_ = 0;
+  bool twins_share_ = false;
   Convene convene_;
   Recall recall_;
 };

@@ -65,7 +65,7 @@ class HedgedPass {
     }
     first.try_emplace(peers_.self());  // it is the root of the tree
     ask(first, true);
-    if (kAsksTwinsAtOnce) ask(deal(true));
+    if (kAsksTwinsAtOnce || is_shared()) ask(deal(true));
 
     std::optional<Seconds> for_half;
     for (std::optional<Instant> late_at;; news_ = false) {
@@ -84,7 +84,7 @@ class HedgedPass {
       for (WorkerId worker = 0; late && worker < peers_.size(); ++worker) {
         if (calls_to_[worker] > 0 && !is_out(worker)) peers_.probe(worker, kSilent);
       }
-      if (late || !last_failure_.empty()) ask(deal(late));
+      if (late || is_shared() || !last_failure_.empty()) ask(deal(late || is_shared()));
     }
   }
 
@@ -115,6 +115,8 @@ class HedgedPass {
                  for_all.count(), for_half.count(), peers_[last_reader_].name());
   }
 
+  // Then a twin repeats next to nothing, so it is asked as soon as it is free.
+  bool is_shared() const { return common_.sharing() != wire::ReadParts::ALONE; }
   bool is_out(WorkerId worker) const { return peers_.is_lost(worker) || failed_[worker]; }
 
   // Any worker can get the part from the store: from a holder that has restarted since, or from its parity.
@@ -185,6 +187,7 @@ class HedgedPass {
 
   void read(WorkerId worker, std::vector<Index> parts, bool is_first) {
     wire::ReadParts request = common_;
+    if (is_shared() && !is_first) request.set_sharing(wire::ReadParts::BACKWARDS);
     // The others of the company find the same readers late, at about the same time.
     if (!is_first && request.has_company())
       request.mutable_company()->set_patience_s(kWaitAtSubstitute * Seconds(now() - began_).count());

@@ -163,6 +163,7 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
       if (is_adjoint) return multiply_adjoint<E>(rows, request, shared), Results();
       if (request.task() == wire::ReadParts::MEASURE_ROWS) return measure_rows<E>(rows, shared);
       if (request.task() == wire::ReadParts::FIND_NEIGHBOURS) return find_neighbours<E>(rows, shared);
+      if (request.sharing() != wire::ReadParts::ALONE) return multiply_with_twins<E>(rows, shared, request);
       return multiply<E>(rows, shared, request);
     });
   };
@@ -203,6 +204,35 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
         (is_near ? matrix::multiply_nearly<E> : matrix::multiply<E>)(rows, part, scaling, x);
   });
   return results;
+}
+
+template <numeric::Entry E>
+InputReader::Results InputReader::multiply_with_twins(const matrix::Rows& rows, const Buffer& x_bytes,
+                                                      const wire::ReadParts& request) {
+  validate(request.task() == wire::ReadParts::MULTIPLY && request.shared().stream() == kCoordinatorsStream,
+           "twins share the coordinator's exact products");
+  const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
+  const numeric::Scaling scaling = stored_scaling();
+  Results results;
+  rows.for_each_part([&](const matrix::Part& part) {
+    const auto tell = [&](Index share, const Buffer& sums) {
+      wire::StripShare message;
+      message.set_epoch(epoch_), message.set_pass(request.shared().pass());
+      message.set_part(part.index), message.set_share(share);
+      for (WorkerId other = 0; other < peers_.size(); ++other) {
+        if (other != peers_.self() && !peers_.is_lost(other) &&
+            std::ranges::count(part.holders, peers_[other].name()) > 0)
+          peers_.tell(other, message, sums, Priority::bulk);
+      }
+    };
+    results[part.index] = shares_.multiply<E>(rows, part, scaling, x, request.shared().pass(),
+                                              request.sharing() == wire::ReadParts::BACKWARDS, tell);
+  });
+  return results;
+}
+
+void InputReader::take_share(const wire::StripShare& message, Buffer sums) {
+  shares_.take(rows_.shape(), message.pass(), message.part(), message.share(), std::move(sums));
 }
 
 template <numeric::Entry E>

@@ -4,11 +4,13 @@
 #include <map>
 #include <vector>
 
+#include "farsolve/helpers.pb.h"
 #include "job/passes/adjoint_sums.hpp"
 #include "job/passes/broadcast.hpp"
 #include "job/protocol/packed_products.hpp"
 #include "job/protocol/services.hpp"
 #include "matrix/shared_scan.hpp"
+#include "matrix/strip_shares.hpp"
 #include "numeric/verdict/answer.hpp"
 
 namespace farsolve::job {
@@ -37,6 +39,7 @@ class InputReader {
   With<wire::InputRead> pass(const wire::InputPass& request, const Buffer& payload);
   AdjointSums& adjoint_sums() { return adjoint_sums_; }
   Buffer read_parts(const wire::ReadParts& request, const Buffer& payload);
+  void take_share(const wire::StripShare& message, Buffer sums);
   Broadcast& broadcast() { return broadcast_; }
   // At which it has searched its own rows for neighbours, but for any pause; or zero.
   double reading_bytes_per_s() const { return reading_bytes_per_s_; }
@@ -45,6 +48,9 @@ class InputReader {
   using Results = std::map<Index, Buffer>;  // by part
   template <numeric::Entry E>
   Results multiply(const matrix::Rows& rows, const Buffer& x_bytes, const wire::ReadParts& request);
+  template <numeric::Entry E>
+  Results multiply_with_twins(const matrix::Rows& rows, const Buffer& x_bytes,
+                              const wire::ReadParts& request);
   template <numeric::Entry E>
   Results find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing);
   template <numeric::Entry E>
@@ -73,6 +79,7 @@ class InputReader {
   const Load load_;
   Broadcast broadcast_{peers_};
   matrix::SharedScan scan_{rows_, services_.directory.self().threads, services_.directory.self().memory};
+  matrix::StripShares shares_;
   AdjointSums adjoint_sums_{peers_, rows_.shape()};
   double reading_bytes_per_s_ = 0;
   Scope reading_ahead_{services_.runtime}, expecting_{services_.runtime};

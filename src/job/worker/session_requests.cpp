@@ -342,19 +342,23 @@ class SessionRequests::Handlers {
   }
 
   template <class Message>
-  void listen_as_reader(void (*take)(InputReader&, const Message&)) {
+  void listen_as_reader(void (*take)(InputReader&, const Message&, const Buffer&)) {
     registrations_.push_back(
-        services_.rpc.listen<Message>([this, take](const Address&, const Message& message, Buffer) {
+        services_.rpc.listen<Message>([this, take](const Address&, const Message& message, Buffer payload) {
           if (const auto job_entry = working_in(message.epoch()))
-            std::ignore = capture([&] { take(job_entry->session->input(), message); });
+            std::ignore = capture([&] { take(job_entry->session->input(), message, payload); });
         }));
   }
 
   void listen() {
-    listen_as_reader<wire::ExpectParts>(
-        [](InputReader& input, const auto& message) { input.expect(decode(message.parts())); });
-    listen_as_reader<wire::EndPass>(
-        [](InputReader& input, const auto& message) { input.broadcast().end(message.shared()); });
+    listen_as_reader<wire::ExpectParts>([](InputReader& input, const auto& message, const Buffer&) {
+      input.expect(decode(message.parts()));
+    });
+    listen_as_reader<wire::StripShare>(
+        [](InputReader& input, const auto& message, const Buffer& sums) { input.take_share(message, sums); });
+    listen_as_reader<wire::EndPass>([](InputReader& input, const auto& message, const Buffer&) {
+      input.broadcast().end(message.shared());
+    });
     Rpc& rpc = services_.rpc;
     registrations_.push_back(
         rpc.listen<wire::Wants>([this](const Address&, const wire::Wants& wants, Buffer) {

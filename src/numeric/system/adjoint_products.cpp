@@ -6,6 +6,23 @@
 #include "numeric/system/summation.hpp"
 
 namespace farsolve::numeric {
+namespace {
+
+FARSOLVE_VECTORIZED void add_with_carries(View<const double> terms, View<double> sums, View<double> carries) {
+  for (Index k = 0; k < terms.cols; ++k) {
+    const double* __restrict const term = terms.column(k);
+    double* __restrict const sum = sums.column(k), * __restrict const carry = carries.column(k);
+    for (Index i = 0; i < terms.rows; ++i) carry[i] += add_and_return_error(sum[i], term[i]);
+  }
+}
+
+FARSOLVE_VECTORIZED void add(View<const double> terms, View<double> sums) {
+  for (Index k = 0; k < terms.cols; ++k) {
+    for (Index i = 0; i < terms.rows; ++i) sums(i, k) += terms(i, k);
+  }
+}
+
+}  // namespace
 
 template <Entry E>
 AdjointProducts<E>::AdjointProducts(const Scaling& scaling, View<const E> y, Summation summation)
@@ -48,6 +65,14 @@ void AdjointProducts<E>::settle(Index first, Index end) {
 }
 
 template <Entry E>
+void add_products(View<const E> signed_sum, View<const double> absolute_sum, const Products<E>& to, Index row,
+                  Index col) {
+  const auto place = [&](const auto& all) { return all.block(row, col, signed_sum.rows, signed_sum.cols); };
+  add_with_carries(as_reals(signed_sum), as_reals(place(to.signed_sum)), as_reals(place(to.remainder)));
+  add(absolute_sum, place(to.absolute_sum));
+}
+
+template <Entry E>
 Products<E> sum_of(std::span<const Products<E>> shares) {
   const Index rows = shares[0].signed_sum.rows, cols = shares[0].signed_sum.cols;
   const bool doubled = shares[0].remainder.cols > 0;
@@ -65,8 +90,9 @@ Products<E> sum_of(std::span<const Products<E>> shares) {
   return total;
 }
 
-#define INSTANTIATE(E)               \
-  template class AdjointProducts<E>; \
+#define INSTANTIATE(E)                                                                                \
+  template class AdjointProducts<E>;                                                                  \
+  template void add_products<E>(View<const E>, View<const double>, const Products<E>&, Index, Index); \
   template Products<E> sum_of<E>(std::span<const Products<E>>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -34,7 +34,12 @@ class AdjointProducts {
   Matrix<E> carry_;
 };
 
-// Of the sums over separate rows of A, which have one shape.
+// Adds to doubled sums, from this row and column on. Their remainders keep what the additions round away.
+template <Entry E>
+void add_products(View<const E> signed_sum, View<const double> absolute_sum, const Products<E>& to, Index row,
+                  Index col = 0);
+
+// Of the sums over separate entries of A, which have one shape.
 template <Entry E>
 Products<E> sum_of(std::span<const Products<E>> shares);
 

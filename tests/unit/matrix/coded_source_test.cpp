@@ -9,6 +9,7 @@
 #include "matrix/sample.hpp"
 #include "matrix/sources/coded.hpp"
 #include "matrix/sources/patched.hpp"
+#include "matrix/strip_shares.hpp"
 #include "matrix/survey.hpp"
 #include "numeric/verdict/local_system.hpp"
 #include "tests/simulation/coded_matrix.hpp"
@@ -179,6 +180,40 @@ TEST_F(CodedSource, MultipliesAsAccuratelyAsWholeRowsDo) {
         ASSERT_LE(sums(place % sums.rows, count + k), double(size) * (1 + 1e-15));
         ASSERT_GE(sums(place % sums.rows, count + k), double(size) * (1 - 1e-4));
       }
+    }
+  });
+}
+
+TEST_F(CodedSource, IsMultipliedByTwinsToTheSameBitsWhoeverDoesWhichShare) {
+  run([&](store::Store&, const Rows& rows) {
+    const numeric::Scaling scaling = numeric::scaling_of<double>({a.data, kOrder, kOrder});
+    const numeric::Scaling stored = in_stored_order(shape, scaling);
+    const auto x = Matrix<double>::zeros(kOrder, 2);
+    for (Index j = 0; j < kOrder; ++j) x(j, 1) = std::ldexp(std::sin(double(j)), stored.col_exponents[j]);
+    x(2000, 0) = 1;
+    const Part& part = rows.parts()[0];
+    std::map<Index, Buffer> told;
+    const auto product = [&](StripShares&& shares, Index pass, bool backwards) {
+      told.clear();
+      const auto tell = [&](Index share, const Buffer& sums) { told[share] = sums; };
+      return std::string(shares.multiply<double>(rows, part, stored, x, pass, backwards, tell).view());
+    };
+    const std::string alone = product({}, 1, false);
+    const Buffer first_share = told.at(0);
+    EXPECT_EQ(product({}, 1, true), alone);
+    for (const Index pass : {1, 2}) {
+      StripShares twin;
+      twin.take(shape, 1, part.index, 0, first_share);
+      EXPECT_EQ(product(std::move(twin), pass, true), alone);
+      EXPECT_EQ(told.contains(0), pass == 2) << "only a share of the same pass serves";
+    }
+    const Index height = shape.rows_in(kStrip);
+    const Matrix<double> sums(Buffer::copy_of(alone), height, 4),
+        expected(multiply<double>(rows, part, stored, x), height, 4);
+    for (Index k = 0; k < 2 * height; ++k) {
+      const double terms = expected.data[2 * height + k];
+      ASSERT_NEAR(sums.data[k], expected.data[k], 0x1p-52 * terms);
+      ASSERT_NEAR(sums.data[2 * height + k], terms, 1e-14 * terms);
     }
   });
 }
