@@ -158,15 +158,24 @@ FARSOLVE_VECTORIZED void add(View<const double> terms, View<double> sums) {
   }
 }
 
-}  // namespace
+// Those rows of all, side by side.
+template <numeric::Entry E>
+Matrix<E> joined(std::span<const View<const E>> xs, Index first, Index count, Index width) {
+  const Matrix<E> all(count, width);
+  for (Index next = 0; const View<const E>& x : xs)
+    numeric::copy<E>(x.row_range(first, first + count), all.col_range(next, next + x.cols)), next += x.cols;
+  return all;
+}
 
 template <numeric::Entry E>
-Buffer multiply_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scaling,
-                       numeric::In<E> x) {
+numeric::Products<E> multiply_part(const Rows& rows, const Part& part, const numeric::Scaling& scaling,
+                                   std::span<const View<const E>> xs) {
+  Index width = 0;
+  for (const View<const E>& x : xs) width += x.cols;
   const auto sums =
-      numeric::Products<E>::zeros(rows.shape().rows_in(part.index), x.cols, numeric::Summation::doubled);
+      numeric::Products<E>::zeros(rows.shape().rows_in(part.index), width, numeric::Summation::doubled);
   const auto take = [&](const Piece& piece) {
-    const View<const E> run = x.row_range(piece.first_col, piece.first_col + piece.cols);
+    const Matrix<E> run = joined<E>(xs, piece.first_col, piece.cols, width);
     const numeric::Products<E> terms =
         piece.factors ? multiply_by_factors<E>(piece, &scaling.row_exponents[piece.first_row], run)
                       : multiply_exactly<E>(piece, scaling, run);
@@ -178,11 +187,28 @@ Buffer multiply_nearly(const Rows& rows, const Part& part, const numeric::Scalin
   };
   rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling)), take, {});
   add(as_reals(View<const E>(sums.remainder)), as_reals(View<E>(sums.signed_sum)));
-  return concatenate(std::array{sums.signed_sum.buffer(), sums.absolute_sum.buffer()});
+  return {sums.signed_sum, sums.absolute_sum};
 }
 
-#define INSTANTIATE(E) \
-  template Buffer multiply_nearly<E>(const Rows&, const Part&, const numeric::Scaling&, numeric::In<E>);
+}  // namespace
+
+template <numeric::Entry E>
+std::vector<Buffer> multiply_nearly(const Rows& rows, std::span<const Part> parts,
+                                    const numeric::Scaling& scaling, std::span<const View<const E>> xs) {
+  std::vector<Buffer> results;
+  for (const Part& part : parts) {
+    const numeric::Products<E> all = multiply_part<E>(rows, part, scaling, xs);
+    for (Index first = 0; const View<const E>& x : xs) {
+      const numeric::Products<E> own = all.columns(std::exchange(first, first + x.cols), x.cols);
+      results.push_back(concatenate(std::array{own.signed_sum.buffer(), own.absolute_sum.buffer()}));
+    }
+  }
+  return results;
+}
+
+#define INSTANTIATE(E)                                                                \
+  template std::vector<Buffer> multiply_nearly<E>(const Rows&, std::span<const Part>, \
+                                                  const numeric::Scaling&, std::span<const View<const E>>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::matrix

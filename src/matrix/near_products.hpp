@@ -8,8 +8,10 @@
 // Failure.
 namespace farsolve::matrix {
 
-// As multiply() in part_products.hpp, for any number of columns.
+// As multiply_together() in part_products.hpp, but the last bits of a product depend on the others.
 template <numeric::Entry E>
-Buffer multiply_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scaling, numeric::In<E> x);
+std::vector<Buffer> multiply_nearly(const Rows& rows, std::span<const Part> parts,
+                                    const numeric::Scaling& scaling,
+                                    std::span<const numeric::View<const E>> xs);
 
 }  // namespace farsolve::matrix

@@ -1,6 +1,7 @@
 #include "matrix/shared_scan.hpp"
 
 #include "core/probe.hpp"
+#include "matrix/near_products.hpp"
 #include "matrix/part_products.hpp"
 
 namespace farsolve::matrix {
@@ -76,7 +77,7 @@ SharedScan::Group SharedScan::claim() {
     const Part part = (next == leader->unclaimed.end() ? leader->unclaimed.begin() : next)->second;
     std::vector<std::shared_ptr<Product>> wanting;
     std::ranges::copy_if(products_, std::back_inserter(wanting), [&](const auto& product) {
-      return product->unclaimed.contains(part.index) && product->is_doubled() == leader->is_doubled();
+      return product->unclaimed.contains(part.index) && product->kernel() == leader->kernel();
     });
     if (!group.parts.empty() && wanting != group.products) break;
     group.products = wanting;
@@ -109,9 +110,12 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
   const bool only_signed = std::ranges::all_of(group.products, [](const auto& product) {
     return product->summation == numeric::Summation::only_signed;
   });
+  const numeric::Summation kernel = group.products[0]->kernel();
   const std::vector<Buffer> results =
-      group.products[0]->is_doubled() ? multiply_doubled<E>(rows_, group.parts, scaling, xs)
-                                      : multiply_together<E>(rows_, group.parts, scaling, xs, only_signed);
+      kernel == numeric::Summation::near ? multiply_nearly<E>(rows_, group.parts, scaling, xs)
+      : kernel == numeric::Summation::doubled
+          ? multiply_doubled<E>(rows_, group.parts, scaling, xs)
+          : multiply_together<E>(rows_, group.parts, scaling, xs, only_signed);
   for (auto result = results.begin(); const Part& part : group.parts) {
     for (const auto& product : group.products) product->results[part.index] = *result++;
   }

@@ -28,6 +28,9 @@ class SharedScan {
   std::map<Index, Buffer> multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
                                    const numeric::Matrix<E>& x, numeric::Summation summation,
                                    Company company);
+  static bool has_own_kernel(numeric::Summation summation) {
+    return summation == numeric::Summation::doubled || summation == numeric::Summation::near;
+  }
 
  private:
   struct Product {
@@ -36,7 +39,10 @@ class SharedScan {
     std::map<Index, Part> unclaimed;
     std::map<Index, Buffer> results;
 
-    bool is_doubled() const { return summation == numeric::Summation::doubled; }
+    // Products with the same one can share a read.
+    numeric::Summation kernel() const {
+      return has_own_kernel(summation) ? summation : numeric::Summation::working;
+    }
   };
   // Each of the parts is wanted by each of the products.
   struct Group {

@@ -156,7 +156,8 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
                           task == wire::ReadParts::MULTIPLY_DOUBLED || task == wire::ReadParts::MULTIPLY_NEAR;
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
   // A copy, since it may be replaced while it waits.
-  if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene(false);
+  if (const auto convene = convene_; is_product && convene)
+    *common.mutable_company() = convene(task == wire::ReadParts::MULTIPLY_NEAR);
   const bool is_shared = twins_share_ && task == wire::ReadParts::MULTIPLY && !common.has_company() &&
                          shared.size() <= matrix::kMostSharedColumns * shape_.row_size() &&
                          matrix::blocks_of(decode(parts_[0].block)).size() > 1;

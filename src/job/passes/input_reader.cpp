@@ -7,7 +7,6 @@
 #include "core/validation.hpp"
 #include "job/passes/reading_pace.hpp"
 #include "matrix/largest_entries.hpp"
-#include "matrix/near_products.hpp"
 #include "matrix/part_products.hpp"
 #include "matrix/part_scales.hpp"
 #include "matrix/survey.hpp"
@@ -189,20 +188,18 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
   using numeric::Summation;
   const Summation summation = request.task() == wire::ReadParts::MULTIPLY_DOUBLED  ? Summation::doubled
                               : request.task() == wire::ReadParts::MULTIPLY_SIGNED ? Summation::only_signed
+                              : request.task() == wire::ReadParts::MULTIPLY_NEAR   ? Summation::near
                                                                                    : Summation::working;
-  const bool is_near = request.task() == wire::ReadParts::MULTIPLY_NEAR;
-  if (!is_near &&
-      (x.cols > numeric::kFewColumns || request.has_company() || summation == Summation::doubled)) {
+  if (x.cols > numeric::kFewColumns || request.has_company() ||
+      matrix::SharedScan::has_own_kernel(summation)) {
     const wire::Company& company = request.company();
     validate(company.patience_s() >= 0 && company.patience_s() <= kUntilDone.count(), "patience ends");
     return scan_.multiply(rows.parts(), scaling, x, summation,
                           {company.departure(), company.size(), Seconds(company.patience_s())});
   }
   Results results;
-  rows.for_each_part([&](const matrix::Part& part) {
-    results[part.index] =
-        (is_near ? matrix::multiply_nearly<E> : matrix::multiply<E>)(rows, part, scaling, x);
-  });
+  rows.for_each_part(
+      [&](const matrix::Part& part) { results[part.index] = matrix::multiply<E>(rows, part, scaling, x); });
   return results;
 }
 

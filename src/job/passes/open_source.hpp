@@ -21,8 +21,6 @@ std::shared_ptr<const matrix::Source> open_source(const Services& services, cons
                                                   const pb::PatchHolders& patch_holders = {});
 
 // See numeric::Summation::near.
-inline bool has_near_products(const pb::Job& job) {
-  return job.matrix().has_coding() && !job.matrix().has_patched();
-}
+inline bool has_near_products(const pb::Job& job) { return job.matrix().has_coding(); }
 
 }  // namespace farsolve::job

@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "matrix/patches/changes.hpp"
+#include "matrix/sources/changed_lines.hpp"
 
 namespace farsolve::matrix {
 namespace {
@@ -81,6 +82,21 @@ class PatchedSource final : public Source {
       window.end_col = std::min(shape_.n, window.first_col + most_cols);
       show(window.first_col, window.end_col, window);
     }
+  }
+
+  // The root's without the lines that have changed, and then those.
+  void for_each_piece(const Part& part, const Serves& serves, const PieceVisitor& visit,
+                      const TileScan& scan) const override {
+    if (!overlays_.contains(part.index)) expect({&part, 1});
+    const auto kept = overlays_.find(part.index);
+    if (!shape_.is_coded() || kept == overlays_.end())
+      return Source::for_each_piece(part, serves, visit, scan);
+    const Overlay& overlay = kept->second;
+    const ChangedLines lines(shape_, part.index, overlay.whole_rows, changes_->cols(), overlay.in_cols);
+    if (stored_rows(part) > 0)
+      root_->for_each_piece(
+          part, serves, [&](const Piece& piece) { lines.show_without_them(piece, visit); }, scan);
+    offload(Lane::compute, [&] { lines.show(visit); });
   }
 
   Buffer read(const Part& part) const override {

@@ -7,6 +7,8 @@
 #include "matrix/part_scales.hpp"
 #include "matrix/patches/chain.hpp"
 #include "matrix/sample.hpp"
+#include "matrix/shared_scan.hpp"
+#include "matrix/sources/changed_lines.hpp"
 #include "matrix/sources/coded.hpp"
 #include "matrix/sources/patched.hpp"
 #include "matrix/strip_shares.hpp"
@@ -356,6 +358,65 @@ TEST_P(PatchedStrips, HaveTheLatestOfEachEntryWhetherOrNotThoseFitTheMemory) {
       EXPECT_TRUE(has_rows_of(patched, *source, part));
     EXPECT_EQ(windows.count(), GetParam() == kGiB ? 0 : 2);
   });
+}
+
+TEST_P(PatchedStrips, GiveEachOfACompanyItsOwnProductInEverySummation) {
+  run([&](store::Store& store, const Rows&) {
+    const std::vector<Index> changed = shape.rows_of(kStrip);
+    const Index n = kOrder + 1;
+    lay(store, {{changed[30], kOrder, changed[2]}, {shape.cols.member(4), kOrder, shape.cols.member(5)}}, n);
+    const Alone directory(GetParam());
+    world::Node& node = cluster.world.node("w0000");
+    PatchReader reader(node.runtime(), node.rpc(), store, directory);
+    const Rows rows(patched_source(coded_source(store, shape, cut, kRoom), reader, record, {}),
+                    {strip(kStrip), Part{cut->strips()}}, 1);
+    SharedScan scan(rows, 1, kGiB);
+    const numeric::Scaling ones{std::vector<int>(n), std::vector<int>(n)};
+    using enum numeric::Summation;
+    const std::array summations{near, doubled, working, near, doubled, only_signed};
+    const store::Probe shared("matrix.shared_a_read");
+    for_each_index(std::ssize(summations), std::ssize(summations), [&](Index member) {
+      const Matrix<double> x(n, 1 + member);
+      for (Index k = 0; k < n * x.cols; ++k) x.data[k] = std::sin(double(k + member));
+      const auto products =
+          scan.multiply(rows.parts(), ones, numeric::gather_rows<double>(x, rows.shape().cols.members()),
+                        summations[member], {1, std::ssize(summations), Seconds(10)});
+      for (const Part& part : rows.parts()) {
+        const std::vector<Index> members = rows.shape().rows_of(part.index);
+        const bool has_remainder = summations[member] == doubled;
+        const Matrix<double> sums(products.at(part.index), std::ssize(members), (2 + has_remainder) * x.cols);
+        for (Index place = 0; place < sums.rows * x.cols; ++place) {
+          numeric::Wide sum = 0, size = 0;
+          for (Index j = 0; j < n; ++j) {
+            const numeric::Wide term =
+                numeric::Wide(patched(j, members[place % sums.rows])) * x(j, place / sums.rows);
+            sum += term, size += std::abs(term);
+          }
+          const double remainder = has_remainder ? sums.column(2 * x.cols)[place] : 0;
+          ASSERT_NEAR(sums.data[place] + remainder, double(sum), 0x1p-48 * double(size)) << member;
+        }
+      }
+    }).value();
+    EXPECT_EQ(shared.count(), 3 * 2) << "one for each kernel and part";
+  });
+}
+
+TEST(ChangedLines, AreZerosInTheFactorsOfAPiece) {
+  const Shape shape("matrix", 6, 6, pb::COMPLEX128);
+  const std::map<Index, Buffer> whole_rows{{2, {}}};
+  const std::vector<Index> cols{0, 5};
+  const codec::Factors factors{.shape = {2, 3, 2},
+                               .rank = 2,
+                               .scales = {{1, 1}, {1, 1, 1}},
+                               .left = std::vector(8, 1.0),
+                               .right = std::vector(12, 1.0)};
+  std::vector<codec::Factors> shown;
+  ChangedLines(shape, 0, whole_rows, cols, Buffer())
+      .show_without_them({1, 2, 3, 3, codec::Part::whole, &factors},
+                         [&](const Piece& piece) { shown.push_back(*piece.factors); });
+  ASSERT_EQ(shown.size(), 1u);
+  EXPECT_EQ(shown[0].left, (std::vector<double>{1, 1, 0, 0, 1, 1, 0, 0}));
+  EXPECT_EQ(shown[0].right, (std::vector<double>{1, 1, 1, 1, 0, 0, 1, 1, 1, 1, 0, 0}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Memory, PatchedStrips, testing::Values(kGiB, 256 * kKiB));
