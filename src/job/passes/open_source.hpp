@@ -20,7 +20,4 @@ std::shared_ptr<const matrix::Source> open_source(const Services& services, matr
 std::shared_ptr<const matrix::Source> open_source(const Services& services, const pb::Job& job,
                                                   const pb::PatchHolders& patch_holders = {});
 
-// See numeric::Summation::near.
-inline bool has_near_products(const pb::Job& job) { return job.matrix().has_coding(); }
-
 }  // namespace farsolve::job

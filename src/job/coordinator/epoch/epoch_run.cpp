@@ -203,7 +203,7 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
     return count_pass(), matrix_.multiply(x, summation);
   };
   if (job.matrix().has_coding() && !job.matrix().has_patched()) matrix_.let_twins_share();
-  remote.has_near_products = has_near_products(job);
+  remote.has_near_products = matrix_.shape().is_coded();
   remote.multiply_adjoint = [this, scaling = remote.scaling](numeric::View<const E> y) {
     return count_pass(), matrix_.multiply_adjoint(scaling, y, numeric::Summation::working).signed_sum;
   };

@@ -239,7 +239,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
     system.multiply = [&](numeric::View<const E> x, numeric::Summation summation) {
       return lane.matrix().multiply(x, summation);
     };
-    system.has_near_products = has_near_products(job);
+    system.has_near_products = input().rows().shape().is_coded();
     system.multiply_adjoint = [&](numeric::View<const E> y) {
       return lane.matrix()
           .multiply_adjoint(factors_->analysis->scaling, y, numeric::Summation::working)
