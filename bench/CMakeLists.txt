@@ -11,6 +11,9 @@ target_link_libraries(codec_tiles PRIVATE codec client CLI11::CLI11)
 add_executable(ratios_bench codec/ratios/main.cpp)
 target_link_libraries(ratios_bench PRIVATE codec client CLI11::CLI11)
 
+add_executable(arrival_bench codec/arrival.cpp)
+target_link_libraries(arrival_bench PRIVATE job client CLI11::CLI11)
+
 add_executable(sender_bench codec/sender.cpp)
 target_link_libraries(sender_bench PRIVATE client CLI11::CLI11)
 

@@ -31,6 +31,10 @@ constexpr double kMoreForQuickest = 0.2;
 constexpr double kLeastRoom = 0.5;
 // With so many workers there are so many patches that both holders of one are often paused.
 constexpr Index kWorkersForThirdHolder = 48;
+// So many mostly wait during the skeleton rounds. Each patch's first holder is then filled beside those, if
+// it has ample memory, so that the first product need not wait for it.
+constexpr Index kWorkersIdleInRounds = 48;
+constexpr Bytes kMemoryPerEarlyPatch = 12;
 // Of the time after which a job that waits for lost patches would be restarted.
 constexpr double kLongestReplacement = 0.5;
 
@@ -293,8 +297,8 @@ void Compression::hedge_late_strips(const Tiling& tiling) {
     if (made_.size() == holders_.size()) return;
     sleep_for(kBetweenLooks);
   }
-  // Each round of a twin would have the readers of a coded matrix decode their parts again.
-  const Seconds decodings = 2 * time_to_decode(matrix_.shape(), matrix_.shape().rows.largest());
+  // A twin has the readers of a coded matrix make its runs again.
+  const Seconds decodings = time_to_decode(matrix_.shape(), matrix_.shape().rows.largest());
   sleep_for((kLateFactor - 1) * (now() - began) + kLateMargin + decodings);
   for (Index strip = 0; strip < tiling.blocks(); ++strip) {
     if (made_.contains(strip) || able_[strip].size() < 2) continue;
@@ -385,8 +389,11 @@ void Compression::place_fine_copy(const Tiling& tiling) {
       assign(request.add_sources()->mutable_workers(), sources[strip]);
     if (made_.empty()) being_replaced_[patch] = std::ssize(fine_layout_->holders[patch]);
     for (const WorkerId holder : fine_layout_->holders[patch])
-      scope_.spawn([=, this] {
-        changed_.wait([this] { return fills_patches_; });
+      scope_.spawn([=, this, is_first = holder == fine_layout_->holders[patch][0],
+                    size = size.bytes / fine_layout_->patches()] {
+        const bool goes_ahead = is_first && !made_.empty() && worker_group_.size() >= kWorkersIdleInRounds &&
+                                size * kMemoryPerEarlyPatch <= worker_group_.members()[holder].memory;
+        changed_.wait([&] { return fills_patches_ || goes_ahead; });
         const auto filled = worker_group_.call<wire::Done>(holder, request);
         being_replaced_[patch] = filled ? 0 : being_replaced_[patch] - 1;
         changed_.notify();

@@ -79,8 +79,10 @@ void CodedRunReader::await_company(Index part) {
     for (const auto& request : queue.waiting) strips.erase(strip_of(*request));
     return strips;
   };
+  const bool may_be_held =
+      !queue.is_too_large && last_size_ && *last_size_ <= std::min(room_to_hold_, most_of_one_);
   const auto may_begin = [&] {
-    return queue.waiting.empty() || queue.held || (knows_askers && absent().empty()) ||
+    return queue.waiting.empty() || queue.held || may_be_held || (knows_askers && absent().empty()) ||
            std::ranges::any_of(queue.waiting, [](const auto& request) { return request->order.is_first(); });
   };
   for (Instant since = queue.last_asked;; since = queue.last_asked) {
@@ -165,6 +167,7 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
     if (tile.entries.data) one.tile.entries = one.entries = numeric::Matrix<E>::copy_of(tile.entries);
   });
   if (has_terms) probe("low_rank.runs_from_coded_factors");
+  last_size_ = size;
   queue.is_too_large = size > std::min(room, room_to_hold_);
   if (queue.is_too_large) return;
   room_to_hold_ -= size;

@@ -80,7 +80,8 @@ class CodedRunReader {
   std::map<Index, Queue> queues_;  // by part
   std::map<Index, Kept> kept_;     // by position
   Bytes kept_bytes_ = 0;
-  Bytes room_to_hold_;  // that is left
+  Bytes room_to_hold_;              // that is left
+  std::optional<Bytes> last_size_;  // of a part's near tiles
   Seconds last_decoding_{};
   Semaphore decoding_;
   Signal changed_;

@@ -19,6 +19,8 @@ constexpr double kLateFactor = 3;
 // pause.
 constexpr double kBytesPerSecondOfPatience = 800e6;
 constexpr Seconds kMostPatience{2.5};
+// A twin makes a coded strip's runs from its factors, in well under a pause.
+constexpr Seconds kPatienceIfCoded{0.3};
 
 bool may_pass(const Error& failure) {
   return failure.code == Code::unavailable || failure.code == Code::fenced;
@@ -31,9 +33,10 @@ class Fetching {
       : peers_(peers),
         wanted_(wanted),
         take_(take),
-        patience_(
-            std::clamp(Seconds(double(shape.n * shape.row_size() / peers.size()) / kBytesPerSecondOfPatience),
-                       kQuiet, kMostPatience)),
+        patience_(shape.is_coded() ? kPatienceIfCoded
+                                   : std::clamp(Seconds(double(shape.n * shape.row_size() / peers.size()) /
+                                                        kBytesPerSecondOfPatience),
+                                                kQuiet, kMostPatience)),
         slack_(2 * patience_ + 4 * time_to_decode(shape, shape.n / peers.size() + shape.rows.largest())) {}
 
   struct Part {

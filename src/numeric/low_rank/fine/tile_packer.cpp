@@ -228,6 +228,8 @@ void TilePacker<E>::sketch_terms(const Sketches& sketches, std::span<const Index
     }
     for (Index k = 0; k < std::ssize(pieces); ++k) {
       if (sketches.slots[pieces[k].tile] < 0) continue;
+      const E* const next = sketches.samples_of(std::min(group + 1, sketches.groups() - 1), pieces[k].tile);
+      for (Index line = 0; line < samples; ++line) __builtin_prefetch(next + line * kTogether, 1, 2);
       add_product(u.data, u.cols, sketched.column(k * layers), Sketcher::kLanes * samples, samples,
                   sketches.samples_of(group, pieces[k].tile));
     }
