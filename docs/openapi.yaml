@@ -1424,6 +1424,13 @@ components:
         fraction: {type: number, nullable: true, description: "Of the attempt's arithmetic; while uploading, of A, or null in a list that had no time to measure it."}
         time_fraction: {type: number, description: "Of the attempt's time, as estimated. This is the one for a progress bar."}
         estimated_remaining_s: {$ref: "#/components/schemas/Measure"}
+        senders:
+          type: object
+          description: Only in the status of a job that is uploading.
+          properties:
+            remaining_s: {type: number, nullable: true, description: "Until all of A has arrived, at the pace of the last half minute."}
+            silent_s: {type: number, description: Since a worker last served a sender's request.}
+            silent: {type: boolean, description: "That is too long for a sender that is at work: by default 30 s."}
         estimated_start_s: {type: number, nullable: true, description: "While queued: seconds from now."}
         estimated_finish_s: {type: number, nullable: true, description: "While queued or running: seconds from now."}
         owner: {type: string}

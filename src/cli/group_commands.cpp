@@ -74,13 +74,14 @@ void report_group(Invocation& invocation, const std::string& group, const Json& 
              : fmt::format("farsolve: {} of the jobs of group {} have no result\n", progress.failed, group));
 }
 
-void wait_for_group(Invocation& invocation, const std::string& group) {
+Json wait_for_group(Invocation& invocation, const std::string& group) {
   advise_on_interrupt("the jobs carry on");
   const Json jobs = [&] {
     ProgressBar bar;
     return client::wait_for_group(*connect(invocation), group, show_group_on(bar));
   }();
   report_group(invocation, group, jobs);
+  return jobs;
 }
 
 void write_results_of_group(Invocation& invocation, const std::string& group,

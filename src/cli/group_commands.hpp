@@ -6,7 +6,8 @@
 // wait, result, cancel and delete, with --group.
 namespace farsolve::cli {
 
-void wait_for_group(Invocation& invocation, const std::string& group);
+// Returns its jobs.
+Json wait_for_group(Invocation& invocation, const std::string& group);
 void write_results_of_group(Invocation& invocation, const std::string& group,
                             const std::filesystem::path& folder);
 void cancel_group(Invocation& invocation, const std::string& group);

@@ -1,5 +1,6 @@
 // status, wait, result, logs, timeline, cancel and delete.
 
+#include "cli/afterwards.hpp"
 #include "cli/group_commands.hpp"
 #include "cli/job_inputs.hpp"
 #include "cli/report.hpp"
@@ -16,6 +17,7 @@ struct Options {
   std::string output;
   std::optional<std::string> group;
   std::optional<std::string> run;
+  std::optional<std::string> then;
   bool details = false;
   Index workers = 32;
 };
@@ -89,8 +91,16 @@ void erase(Invocation& invocation, const Options& options) {
 }
 
 void wait(Invocation& invocation, const Options& options) {
-  if (options.group) return wait_for_group(invocation, *options.group);
-  report_ending(invocation, follow(*connect(invocation), options.id));
+  if (options.then && options.then->find_first_not_of(" \t\n") == std::string::npos)
+    throw Failure({Code::invalid, "--then takes a command for the shell"});
+  if (options.group) {
+    const Json jobs = wait_for_group(invocation, *options.group);
+    if (options.then) run_after_group(invocation, *options.then, *options.group, jobs);
+    return;
+  }
+  const Json job = follow(*connect(invocation), options.id);
+  report_ending(invocation, job);
+  if (options.then) run_after_job(invocation, *options.then, job);
 }
 
 CLI::App* or_of_a_group(CLI::App* command, Options& options) {
@@ -112,7 +122,9 @@ void add_job_commands(CLI::App& app, Invocation& invocation) {
     });
   };
   add("status", "Show a job", status);
-  or_of_a_group(add("wait", "Wait until a job has ended", wait), *options);
+  or_of_a_group(add("wait", "Wait until a job has ended", wait), *options)
+      ->add_option("--then", options->then,
+                   "Then run this in the shell, however the job has ended; $FARSOLVE_JOB_STATE says how");
   add("logs", "Tell a job's story, from all workers", logs)
       ->add_flag("--details", options->details, "Show every worker's part even in a job of more than 32");
   or_of_a_group(add("result", "Write a solved job's x", result), *options)

@@ -19,10 +19,21 @@ std::string measure(const Json& document, const char* key) {
   return document.at(key).is_number() ? fmt::format("{:.2g}", number_in(document, key)) : "unknown";
 }
 
+std::string senders_of(const Json& job) {
+  if (!job.contains("senders")) return "";
+  const Json& senders = job.at("senders");
+  if (senders.at("silent")) {
+    return fmt::format("; no sender has been heard for {}. If it has died, repeat its command",
+                       format_duration(number_in(senders, "silent_s")));
+  }
+  const double left_s = number_in(senders, "remaining_s");
+  return left_s > 0 ? "; the rest takes about " + format_duration(left_s) : "";
+}
+
 std::string progress_of(const Json& job) {
   if (job.at("state") == "uploading") {
     if (!job.at("fraction").is_number()) return "`status` says how much of A has arrived";
-    return fmt::format("{}% of A has arrived", int(100 * number_in(job, "fraction")));
+    return fmt::format("{}% of A has arrived{}", int(100 * number_in(job, "fraction")), senders_of(job));
   }
   if (job.at("steps") == 0) return text(job, "phase");
   if (text(job, "phase").empty())

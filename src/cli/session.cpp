@@ -21,11 +21,16 @@ void tell_of_setbacks(ProgressBar& bar, const Json& job) {
 
 void show_job_on(ProgressBar& bar, const Json& job) {
   tell_of_setbacks(bar, job);
+  if (job.value("/senders/silent"_json_pointer, false))
+    bar.say("its sender has gone silent; if that has died, repeat its command");
   const std::string phase = job.at("phase");
   const bool running = job.at("state") == "running";
   const std::string activity = job.value("activity", "");
   bar.show(running && !phase.empty() ? phase : job.at("state").get<std::string>(),
-           job.value("time_fraction", 0.0), running ? number_in(job, "estimated_remaining_s") : 0,
+           job.value("time_fraction", 0.0),
+           running                   ? number_in(job, "estimated_remaining_s")
+           : job.contains("senders") ? number_in(job.at("senders"), "remaining_s")
+                                     : 0,
            activity.empty() ? job.at("reason").get<std::string>() : activity);
 }
 

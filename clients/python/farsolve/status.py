@@ -140,7 +140,7 @@ class Status:
                  ("stored at", ", ".join(self.stored_at_sites)), ("matrix", str(self.matrix))]
         if self.state == "uploading":
             arrived = "an unknown share" if self.fraction is None else f"{int(100 * self.fraction)}%"
-            lines.append(("progress", f"{arrived} of A has arrived"))
+            lines.append(("progress", f"{arrived} of A has arrived{self._senders()}"))
         if self.state in ("running", "paused"):
             lines.append(("progress", f"{self.phase}: {self.activity}" if self.activity else
                           f"step {self.step} of {self.steps}"))
@@ -150,6 +150,12 @@ class Status:
         lines += [("recovery", f"{r.cause}: resumed from step {r.resumed_from_step}, "
                                f"losing {_measure(r.lost_work_s)} s of work") for r in self.recoveries]
         return f"job {self.id}: {self.state}" + "".join(f"\n  {key:<22}{text}" for key, text in lines if text)
+
+    def _senders(self) -> str:
+        senders = self.document.get("senders", {})
+        if senders.get("silent"):
+            return f"; no sender has been heard for {senders['silent_s']:.0f} s"
+        return f"; the rest takes about {senders['remaining_s']:.0f} s" if senders.get("remaining_s") else ""
 
     def _accuracy(self) -> list[tuple[str, str]]:
         return [("backward error", f"{_measure(self.backward_error)} normwise, "

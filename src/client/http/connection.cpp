@@ -5,6 +5,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <optional>
+#include <thread>
 
 #include "core/fork_guard.hpp"
 #include "net/pacing/blocking_flow.hpp"
@@ -25,6 +26,7 @@ constexpr Bytes kMaxReplyBytes = 128 * kMiB;  // unless it goes to a sink
 constexpr int kUnsentInKernel = kMiB;
 
 constexpr Bytes kLargestWrite = 512 * kKiB;
+constexpr Seconds kBetweenLooks{0.05};  // for a stop, while the cap holds a body back
 
 // After an outage TCP waits as long again, and a NAT may have forgotten it. A new connection is then quicker.
 constexpr Index kMostTimeouts = 4;
@@ -53,7 +55,9 @@ class Connection::State {
     try {
       return work(*this), Status();
     } catch (const Broken& broken) {
-      return error(Code::unavailable, "{}: {}", address_, broken.why);
+      const std::optional<Proxy>& proxy = login_.office.proxy;
+      return error(Code::unavailable, "{}{}: {}", address_, proxy ? " by the proxy " + proxy->address : "",
+                   broken.why);
     }
   }
 
@@ -75,11 +79,13 @@ class Connection::State {
 
   void connect() {
     if (socket_.lowest_layer().is_open()) return;
-    const auto colon = address_.rfind(':');
+    const std::optional<Proxy>& proxy = login_.office.proxy;
+    const Address& next_hop = proxy ? proxy->address : address_;
+    const auto colon = next_hop.rfind(':');
     ErrorCode problem;
     const auto found = [&] {
       const LookupGuard guard;
-      return tcp::resolver(io_).resolve(address_.substr(0, colon), address_.substr(colon + 1), problem);
+      return tcp::resolver(io_).resolve(next_hop.substr(0, colon), next_hop.substr(colon + 1), problem);
     }();
     if (problem) fail(problem);
     // As between the nodes, IPv4 comes first: many hosts have an IPv6 address that leads nowhere.
@@ -94,11 +100,43 @@ class Connection::State {
                                         {TCP_KEEPCNT, kMostProbes}})
       setsockopt(handle(), IPPROTO_TCP, option, &value, sizeof value);
     socket_.lowest_layer().set_option(tcp::socket::keep_alive(true), problem);
-    await([&](auto done) { socket_.async_handshake_with(address_.substr(0, colon), login_.tls, done); });
+    if (proxy) open_tunnel(*proxy);
+    const std::string name = login_.office.server_name_at(address_);
+    await([&](auto done) { socket_.async_handshake_with(name, login_.tls, done); });
   }
 
  private:
   int handle() { return socket_.lowest_layer().native_handle(); }
+
+  void open_tunnel(const Proxy& proxy) {
+    const auto colon = address_.rfind(':');
+    const bool is_ipv6 = address_.find(':') != colon;
+    const std::string target =
+        is_ipv6 ? fmt::format("[{}]{}", address_.substr(0, colon), address_.substr(colon)) : address_;
+    http::request<http::empty_body> request(http::verb::connect, target, 11);
+    request.set(http::field::host, target);
+    if (!proxy.authorization.empty()) request.set(http::field::proxy_authorization, proxy.authorization);
+    await([&](auto done) { http::async_write(socket_, request, done); });
+    http::response_parser<http::empty_body> reply;
+    reply.skip(true);
+    await([&](auto done) { http::async_read_header(socket_, incoming_, reply, done); });
+    const unsigned status = reply.get().result_int();
+    if (status == unsigned(http::status::proxy_authentication_required))
+      throw Broken{"it wants a valid user and password, as in http://USER:PASSWORD@HOST:PORT"};
+    if (status / 100 != 2) throw Broken{fmt::format("it refused to connect, with status {}", status)};
+    // They would pass for the worker's, without TLS.
+    if (incoming_.size() > 0) throw Broken{"it sent bytes of its own"};
+  }
+
+  // Returns once the cap lets so many more bytes go.
+  void await_cap(Bytes bytes) {
+    if (!login_.office.cap || bytes == 0) return;
+    for (const Instant due = login_.office.cap->reserve(bytes, now()); now() < due;) {
+      if (policy_->stop.stop_requested()) abandon();
+      std::this_thread::sleep_for(std::min<Seconds>(due - now(), kBetweenLooks));
+    }
+    moved_at_ = now();
+  }
 
   // A heavy body stays here until the worker has room for it. In its socket, it would take the memory that
   // the worker's other connections need. Returns the reply if that comes instead.
@@ -131,6 +169,7 @@ class Connection::State {
       write_in_turns(body);
       return std::nullopt;
     }
+    await_cap(std::ssize(body));
     while (!serializer.is_done())
       await([&](auto done) { http::async_write_some(socket_, serializer, done); });
     return std::nullopt;
@@ -140,9 +179,12 @@ class Connection::State {
     look();
     counted_ = traffic_.acknowledged;
     moved_at_ = now();
+    const Bytes most =
+        login_.office.cap ? std::min(login_.office.cap->slice(), kLargestWrite) : kLargestWrite;
+    Bytes allowed = 0;
     for (Instant since = now(); !body.empty();) {
-      const Bytes granted =
-          pacer_->await_turn(std::min(std::ssize(body), kLargestWrite), silence(), policy_->stop);
+      if (allowed == 0) await_cap(allowed = std::min(std::ssize(body), most));
+      const Bytes granted = pacer_->await_turn(allowed, silence(), policy_->stop);
       if (granted == 0) {
         go_on_or_abandon();
         continue;
@@ -156,7 +198,7 @@ class Connection::State {
         });
       }
       pacer_->wrote();
-      body.remove_prefix(granted);
+      body.remove_prefix(granted), allowed -= granted;
       look();
       const Instant before = std::exchange(since, now());
       line_.note_carried(traffic_.acknowledged - std::exchange(counted_, traffic_.acknowledged), before,

@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <cstring>
 
@@ -20,6 +21,42 @@ Result<toml::table> parse(const std::filesystem::path& file) {
   }
 }
 
+// A cap under this would starve requests until the workers gave them up.
+constexpr double kLeastMbit = 1;
+
+Result<Office> office_in(const toml::table& document, const std::string& file) {
+  Office office;
+  if (const toml::node_view url = document["proxy"]) {
+    const Result<Proxy> proxy = Proxy::parse(url.value_or(""));
+    if (!proxy) return error(Code::invalid, "the `proxy` in {}: {}", file, proxy.error().message);
+    office.proxy = proxy.value();
+  }
+  if (const toml::node_view cap = document["max_upload_mbit"]) {
+    const double mbit = cap.is_number() ? cap.value_or(0.0) : 0;
+    if (!(mbit >= kLeastMbit))
+      return error(Code::invalid, "`max_upload_mbit` in {} must be a number from {}", file, kLeastMbit);
+    office.cap = std::make_shared<RateCap>(mbit * 1e6 / 8);
+  }
+  const toml::array* const tables = document["endpoints"].as_array();
+  for (std::size_t i = 0; tables && i < tables->size(); ++i) {
+    const toml::node_view table((*tables)[i]);
+    // TOML puts a key that is appended to the file into its last table, where it would be ignored.
+    for (const char* key : {"proxy", "max_upload_mbit"}) {
+      if (table[key])
+        return error(Code::invalid, "`{}` in {} must come before the first [[endpoints]]", key, file);
+    }
+    if (!table["server_name"]) continue;
+    const std::string name = table["server_name"].value_or("");
+    if (name.empty() || name.starts_with('.') || std::ranges::count(name, ':') == 1)
+      return error(Code::invalid, "a `server_name` in {} must be a host's name or address, with no port",
+                   file);
+    office.server_names[table["address"].value_or("")] = name;
+  }
+  if (document["server_name"])
+    return error(Code::invalid, "`server_name` in {} belongs to one of the [[endpoints]]", file);
+  return office;
+}
+
 }  // namespace
 
 std::string config_file() {
@@ -35,7 +72,9 @@ Result<Login> read_login(const std::filesystem::path& file) {
   const toml::table& document = parsed.value();
   const auto tls = capture([&] { return net::tls::Context::for_client(document["ca"].value_or("")); });
   if (!tls) return error(Code::invalid, "the `ca` in {}: {}", file.string(), tls.error().message);
-  return Login{tls.value(), document["token"].value_or("")};
+  const Result<Office> office = office_in(document, file.string());
+  if (!office) return office.error();
+  return Login{tls.value(), document["token"].value_or(""), office.value()};
 }
 
 Result<std::vector<Endpoint>> read_endpoints(const std::filesystem::path& file) {

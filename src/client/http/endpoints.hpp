@@ -21,7 +21,7 @@ struct Endpoint {
 std::string config_file();
 // The [[endpoints]] tables of a client's TOML file: at least one.
 Result<std::vector<Endpoint>> read_endpoints(const std::filesystem::path& file);
-// Its `ca` and `token`.
+// Its `ca` and `token`, and what it says of the office's network.
 Result<Login> read_login(const std::filesystem::path& file);
 
 }  // namespace farsolve::client

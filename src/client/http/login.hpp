@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "client/http/office.hpp"
 #include "net/tls/context.hpp"
 
 namespace farsolve::client {
@@ -10,6 +11,7 @@ namespace farsolve::client {
 struct Login {
   net::tls::Context tls;
   std::string token;
+  Office office = {};  // and how it gets there
 };
 
 }  // namespace farsolve::client

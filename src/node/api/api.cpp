@@ -43,6 +43,13 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
           pattern == "/v1/audit" || pattern.starts_with("/v1/backup/"));
 }
 
+bool is_of_sender(std::string_view method, std::string_view pattern) {
+  return method != "GET" && method != "DELETE" &&
+         (pattern == "/v1/jobs/{id}" || pattern.ends_with("{part}") ||
+          pattern.starts_with("/v1/jobs/{id}/pieces") || pattern.ends_with("/senders") ||
+          pattern.ends_with("/commit"));
+}
+
 AuditLog::Event event_of(const HttpRequest& request, std::string asked, const Result<HttpReply>& reply) {
   return {.user = request.caller.name,
           .token_id = is_token(request.token) ? token_id(sha256(request.token)) : "",
@@ -177,6 +184,8 @@ Api::Api(Runtime& runtime, Worker& worker)
       job_logs_(runtime, log_),
       resources_(runtime, worker.services().rpc, worker.members()),
       line_board_(runtime, worker.services().rpc, worker.members()),
+      sender_watch_(runtime, worker.services().rpc, worker.members(),
+                    Seconds(worker.services().settings.upload_expiry_s)),
       quorum_seen_(runtime.now()),
       scope_(runtime) {
   scope_.spawn([this] {
@@ -247,6 +256,10 @@ void Api::authenticate(HttpRequest& request, Access access) {
 // A client can draw out the wait for its turn and for its body, to act after a revocation. So the request is
 // admitted again after each, with the rights that it began with.
 HttpReply Api::serve(const Route& route, HttpRequest& request) {
+  const auto sent_to = is_of_sender(request.method, route.pattern)
+                           ? capture([&] { return managed_job(request); })
+                           : Error{Code::not_found};
+  const auto heard = sent_to ? sender_watch_.hear(sent_to.value()) : nullptr;
   // Polls and parts may wait for long, so they have pools of their own.
   const bool waits_its_turn = route.access != Access::anyone && route.handle != &Api::status &&
                               !route.pattern.ends_with("{part}") && route.handle != &Api::pieces;
@@ -259,6 +272,7 @@ HttpReply Api::serve(const Route& route, HttpRequest& request) {
   };
   try {
     HttpReply reply = (this->*route.handle)(request);
+    if (sent_to) sender_watch_.count(sent_to.value(), request.content_length);
     if (route.access != Access::anyone) check_may_still_see(route, request);
     reply.held_until_sent =
         std::make_shared<std::array<Semaphore::Permit, 2>>(std::array{turn, reply.held_until_sent});

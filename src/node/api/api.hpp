@@ -11,6 +11,7 @@
 #include "node/api/line_board.hpp"
 #include "node/api/logs/audit_log.hpp"
 #include "node/api/logs/job_logs.hpp"
+#include "node/api/sender_watch.hpp"
 #include "node/api/upload_queue.hpp"
 #include "node/worker/worker.hpp"
 
@@ -144,6 +145,7 @@ class Api {
   JobLogs job_logs_;
   ResourceMeter resources_;
   LineBoard line_board_;
+  SenderWatch sender_watch_;
   FairPool requests_{128, 64};
   FairPool long_polls_{32, 64};
   const std::shared_ptr<void> waiting_senders_ = std::make_shared<char>();  // each has a copy

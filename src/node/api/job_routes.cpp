@@ -422,8 +422,18 @@ HttpReply Api::status(const HttpRequest& request) {
   }
   JobView view = worker_.jobs().status(readable_job(request), deadline - now()).value();
   check_input(request, view.job);
-  measure_uploads({&view, 1});
-  return reply_with(job_document(view, request.caller));
+  if (view.job.state() != pb::UPLOADING) return reply_with(job_document(view, request.caller));
+  SenderWatch::Pace pace;
+  side_by_side([&] { measure_uploads({&view, 1}); }, [&] { pace = sender_watch_.pace_of(view.job.id()); });
+  // A live sender is heard at least so often, unless it takes that long to compute a part.
+  const bool is_silent = pace.silence > touch_interval(worker_.config().settings);
+  const std::optional<Seconds> left =
+      is_silent ? std::nullopt : pace.time_left(view.job.progress().fraction());
+  Json document = job_document(view, request.caller);
+  document["senders"] = {{"remaining_s", left ? Json(left->count()) : Json()},
+                         {"silent_s", pace.silence.count()},
+                         {"silent", is_silent}};
+  return reply_with(document);
 }
 
 HttpReply Api::cancel(const HttpRequest& request) {

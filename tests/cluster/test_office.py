@@ -1,0 +1,168 @@
+"""A client in an office: behind a proxy or a port forward, with a cap on its rate, and told of the end."""
+
+import base64
+import copy
+import select
+import socket
+import socketserver
+import threading
+import time
+import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+from common import BAD_INPUT, NO_SUCH_JOB, UNAVAILABLE, Example, NewCluster, new_id
+from test_held import N, numbers
+
+import farsolve
+from farsolve_lab import Cluster, Json
+
+
+class Relay(socketserver.ThreadingTCPServer):
+    """A port forward to `only`, or else a proxy to the cluster's workers, and to nothing else."""
+
+    daemon_threads = True
+    request_queue_size = 128
+
+    def __init__(self, cluster: Cluster, only: str = "", secret: bytes = b"") -> None:
+        super().__init__(("127.0.0.1", 0), Tunnel)
+        self.workers = [each["address"] for each in tomllib.loads(cluster.config.read_text())["endpoints"]]
+        self.only, self.secret = only, secret
+        self.address = f"127.0.0.1:{self.server_address[1]}"
+        self.seen: list[bytes] = []
+
+
+class Tunnel(socketserver.StreamRequestHandler):
+    server: Relay
+
+    def asked_for(self) -> str:
+        head = b"".join(iter(lambda: self.rfile.readline().strip() + b"\n", b"\n"))
+        target = head.split()[1].decode() if head.startswith(b"CONNECT ") else ""
+        credentials = b"Proxy-Authorization: Basic " + base64.b64encode(self.server.secret) + b"\n"
+        status = 407 if credentials not in head else 200 if target in self.server.workers else 403
+        self.wfile.write(b"HTTP/1.0 %d Words\r\n\r\n" % status)
+        return target if status == 200 else ""
+
+    def handle(self) -> None:
+        with suppress(OSError):
+            host, _, port = (self.server.only or self.asked_for()).rpartition(":")
+            if host:
+                with socket.create_connection((host, int(port))) as worker:
+                    self.relay(worker)
+
+    def relay(self, worker: socket.socket) -> None:
+        other = {worker: self.request, self.request: worker}
+        while piece := (source := select.select(list(other), [], [])[0][0]).recv(1 << 16):
+            self.server.seen.append(piece)
+            other[source].sendall(piece)
+
+
+@contextmanager
+def serving(relay: Relay) -> Iterator[Relay]:
+    with relay:
+        threading.Thread(target=relay.serve_forever, args=(0.02,), daemon=True).start()
+        try:
+            yield relay
+        finally:
+            relay.shutdown()
+
+
+def in_office(cluster: Cluster, folder: Path, first: str = "", endpoints: str | None = None) -> Cluster:
+    head, mark, rest = cluster.config.read_text().partition("[[endpoints]]")
+    office = copy.copy(cluster)
+    office.config = folder / f"{new_id()}.toml"
+    office.config.write_text(f"{first}\n{head}{mark}{rest if endpoints is None else endpoints}")
+    return office
+
+
+def test_a_proxy_carries_everything_and_sees_no_token(cluster: Cluster, scratch: Path) -> None:
+    a, b = numbers(600, 600), numbers(600)
+    with serving(Relay(cluster, secret=b"ann:p@ss%")) as proxy:
+        office = in_office(cluster, scratch, f'proxy = "http://ann:p%40ss%25@{proxy.address}/"')
+        assert np.allclose(a @ farsolve.Client(office.config).solve(a, b), b)
+        seen = b"".join(proxy.seen)
+        assert len(seen) > a.nbytes and cluster.token.encode() not in seen
+        office = in_office(cluster, scratch, f'proxy = "http://ann:guess@{proxy.address}"')
+        refusal = office.run("list")
+        assert refusal.code == UNAVAILABLE and "valid user and password" in refusal.stderr
+        assert proxy.address in refusal.stderr and "guess" not in refusal.stderr
+
+
+def test_a_port_forward_needs_the_name_of_its_server(cluster: Cluster, scratch: Path) -> None:
+    worker = tomllib.loads(cluster.config.read_text())["endpoints"][0]
+    a, b = numbers(N, N), numbers(N)
+    with serving(Relay(cluster, only=worker["address"])) as forward:
+        def named(server: str) -> Cluster:
+            return in_office(cluster, scratch, endpoints=f'\nname = "{worker["name"]}"\n'
+                             f'address = "{forward.address}"\nserver_name = "{server}"\n')
+
+        mistaken = named("elsewhere.example").start("list")
+        office = named(worker["address"].rpartition(":")[0])
+        assert np.allclose(a @ farsolve.Client(office.config).solve(a, b), b) and forward.seen
+        refusal = mistaken.wait()
+        assert refusal.code == UNAVAILABLE and "mismatch" in refusal.stderr
+
+
+def test_mistakes_in_the_file_are_named(cluster: Cluster, scratch: Path) -> None:
+    for line in ('proxy = "https://a:1"', 'proxy = "http://a"', 'proxy = "http://u:secret%@a:1"', "proxy = 3",
+                 'proxy = "http://a:99999"', "max_upload_mbit = 0", 'max_upload_mbit = "5"',
+                 "max_upload_mbit = nan", "max_upload_mbit = true", 'server_name = "a"'):
+        refusal = in_office(cluster, scratch, line).run("list")
+        assert refusal.code == BAD_INPUT and line.split()[0] in refusal.stderr, line
+        assert "secret" not in refusal.stderr
+    address = tomllib.loads(cluster.config.read_text())["endpoints"][0]["address"]
+    for line in "max_upload_mbit = 5", 'server_name = "a:7001"', 'server_name = ""':
+        refusal = in_office(cluster, scratch, endpoints=f'\naddress = "{address}"\n{line}').run("list")
+        assert refusal.code == BAD_INPUT and line.split()[0] in refusal.stderr, line
+
+
+def test_no_upload_is_faster_than_its_cap(cluster: Cluster, scratch: Path) -> None:
+    a, b = numbers(500, 500), numbers(500)
+    client = farsolve.Client(in_office(cluster, scratch, "max_upload_mbit = 8").config)
+    began = time.monotonic()
+    job = client.submit(a, b)
+    assert time.monotonic() - began > 0.9 * a.nbytes / 1e6
+    assert np.allclose(a @ job.result(), b)
+
+
+def test_status_gives_the_time_left_and_then_that_the_sender_is_silent(new_cluster: NewCluster, scratch: Path,
+                                                                       example: Example) -> None:
+    cluster, system = new_cluster(workers=4, settings={"upload_expiry_s": 300}), example("random", 3000)
+    office = in_office(cluster, scratch, "max_upload_mbit = 80")
+    sender = office.start("submit", system.a, system.b, id="slow")
+
+    def has_an_end(job: Json) -> bool:
+        return bool(job.get("senders", {}).get("remaining_s"))
+
+    try:
+        job = cluster.watch("slow", has_an_end)
+    finally:
+        sender.kill()
+    # Nothing arrives faster than the cap.
+    assert job["senders"]["remaining_s"] > 0.5 * (1 - job["fraction"]) * 7.2 and not job["senders"]["silent"]
+    assert not has_an_end(cluster.watch("slow", lambda job: job["senders"]["silent"]))
+    assert "no sender has been heard for" in cluster.run("status", "slow").stdout
+    assert "no sender has been heard for" in farsolve.Client(cluster.config).attach("slow").report()
+
+
+@pytest.mark.usefixtures("configured")
+def test_wait_then_runs_a_command_that_gets_the_facts_as_text(cluster: Cluster, scratch: Path) -> None:
+    group, trace = new_id(), scratch / "trace"
+    label = f"'\"; touch {trace} $(touch {trace})"
+    solved = farsolve.submit(numbers(N, N), numbers(N), label=label, group=group)
+    failed = farsolve.submit(np.ones((N, N)), numbers(N), group=group)
+    tell = 'printf "%s|" ' + " ".join(f'"$FARSOLVE_JOB_{key}"' for key in ("ID", "STATE", "LABEL", "REASON"))
+    told = cluster.run("wait", solved.id, then=tell, json=True).checked()
+    assert told.json["state"] == "solved" and f"{solved.id}|solved|{label}||" in told.stderr
+    told = cluster.run("wait", failed.id, then=tell)
+    assert told.code == 1 and told.stdout.endswith(f"{failed.id}|failed||{failed.status().reason}|")
+    told = cluster.run("wait", group=group, then='echo "$FARSOLVE_GROUP_SOLVED of $FARSOLVE_GROUP_JOBS."')
+    assert told.code == 1 and told.stdout.endswith("1 of 2.\n")
+    told = cluster.run("wait", solved.id, then="exit 7")
+    assert told.code == BAD_INPUT and "exit code 7" in told.stderr
+    assert cluster.run("wait", solved.id, then=" ").code == BAD_INPUT
+    assert cluster.run("wait", new_id(), then=f"touch {trace}").code == NO_SUCH_JOB
+    assert not trace.exists()
