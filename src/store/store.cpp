@@ -157,6 +157,12 @@ bool Store::has_other_version(const BlockId& id) const {
   return false;
 }
 
+bool Store::owes_copy_of(const BlockId& id) const { return parts_->copy_sender->owes(id); }
+
+Status Store::send_parity(const std::vector<BlockId>& blocks) {
+  return capture([&] { parts_->parity_sender->send_own(blocks); });
+}
+
 void Store::erase(const BlockId& id) { parts_->eraser.erase(id); }
 
 bool Store::has_jobs() const { return parts_->pace.has_jobs(); }

@@ -101,6 +101,11 @@ class Store {
   // The same for any of a bucket's blocks. In both, a block with the same content does for one that is gone.
   Result<std::vector<Holding>> protect_blocks(const std::string& bucket, const std::vector<BlockId>& blocks,
                                               Redundancy redundancy, Bytes* wan_bytes = nullptr);
+  // Whether this worker has yet to send the block's second copy. Never waits.
+  bool owes_copy_of(const BlockId& id) const;
+  // Best effort: sends out the fragments of blocks that were put on this disk alone, and have since been
+  // copied.
+  Status send_parity(const std::vector<BlockId>& blocks);
   // Best effort, for blocks that have been superseded.
   void erase(const BlockId& id);
 

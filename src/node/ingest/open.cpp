@@ -138,6 +138,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       shares_(rpc, members, store),
       greeter_(runtime, rpc, members),
       warmer_(runtime, store, members),
+      early_parity_(runtime, table, store, members, settings),
       cut_relay_(runtime, rpc, members, store, surveys.strips()),
       touch_interval_(touch_interval(settings)),
       scope_(runtime),

@@ -222,6 +222,11 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     probe("node.slab_stored");
     if (is_at_home && redundancy != store::Redundancy::full)
       warmer_.note_part({bucket, slab.index, slab.digest}, matrix_size / std::ssize(workers));
+    if (is_at_home && redundancy == store::Redundancy::one_copy && to.job.state() == pb::UPLOADING) {
+      const double coded_share = double(slab.bytes.size()) / double(cut->raw_size(slab.index));
+      early_parity_.note_slab(slab.job_id, {bucket, slab.index, slab.digest}, slab.bytes.size(),
+                              Bytes(coded_share * double(matrix_size)));
+    }
     meter_.note_part(slab.job_id, cut->raw_size(slab.index));
     if (to.job.state() == pb::UPLOADING && is_milestone(*cut, slab.index, workers))
       scope_.spawn([this, to, cut] { std::ignore = capture([&] { give_back_room(to, *cut); }); });

@@ -20,6 +20,7 @@
 #include "node/pieces/completion.hpp"
 #include "node/pieces/digest_queue.hpp"
 #include "node/room/claims.hpp"
+#include "node/saving/early_parity.hpp"
 #include "node/saving/rescue.hpp"
 #include "node/saving/submission.hpp"
 #include "scheduler/background.hpp"
@@ -285,6 +286,7 @@ class Uploads {
   Shares shares_;
   Greeter greeter_;
   Warmer warmer_;
+  EarlyParity early_parity_;
   CutRelay cut_relay_;
   SlabCheck slab_check_;
   KnownInput known_input_{store_};

@@ -4,6 +4,7 @@
 
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
+#include "core/runtime/traffic_class.hpp"
 #include "core/validation.hpp"
 #include "store/remote/local_store_service.hpp"
 
@@ -52,6 +53,16 @@ void ParitySender::order(const std::vector<BlockId>& blocks, const Inventory& in
   holders.join();
 }
 
+void ParitySender::send_own(const std::vector<BlockId>& blocks) {
+  pb::StoreSendParity order;
+  for (const BlockId& id : blocks) {
+    pb::StoreSendParity::Block& block = *order.add_blocks();
+    *block.mutable_id() = to_message(id);
+    block.add_holders(peers_.self().name);
+    if (order.blocks_size() == kMostFragmentsAtOnce || &id == &blocks.back()) send(std::exchange(order, {}));
+  }
+}
+
 pb::StoreSent ParitySender::send(const pb::StoreSendParity& order) {
   validate(order.blocks_size() <= kMostFragmentsAtOnce, "a batch has few blocks");
   if (!memory_is_short()) return send_together(order);
@@ -67,7 +78,7 @@ pb::StoreSent ParitySender::send(const pb::StoreSendParity& order) {
 }
 
 pb::StoreSent ParitySender::send_together(const pb::StoreSendParity& order) {
-  auto turn = encoding_.acquire();
+  auto turn = encoding_[yields(traffic_class())].acquire();
   const auto cluster_map = peers_.cluster_map();
   std::vector<Block> blocks = read_and_plan(order, *cluster_map);
   // Each begins with its own neighbours, so that they do not all send to the same few at once.
@@ -109,7 +120,7 @@ std::vector<ParitySender::Block> ParitySender::read_and_plan(const pb::StoreSend
     const auto copy = local_store_.read(id, Shape{});
     if (!copy) continue;
     Placement held;
-    for (const std::string& holder : wanted.holders()) held.copies[holder] = {};
+    for (const std::string& holder : wanted.holders()) held.copies[holder] = {.home = held.copies.empty()};
     const auto usable = [this](const Member& worker) { return !peers_.has_slow_disk(worker.name); };
     const auto assignments =
         plan({id, copy->bytes.size(), {}, usable, peers_.self().name}, held, cluster_map);

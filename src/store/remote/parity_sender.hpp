@@ -14,6 +14,8 @@ class ParitySender {
 
   // Has the holders of `blocks`, which are in `inventory`, do that. Adds what they sent between sites.
   void order(const std::vector<BlockId>& blocks, const Inventory& inventory, Bytes& wan_bytes);
+  // Does it here, with no inventory: each second copy is taken to be where a put would send it.
+  void send_own(const std::vector<BlockId>& blocks);
 
  private:
   struct Block {
@@ -35,7 +37,8 @@ class ParitySender {
 
   Peers& peers_;
   LocalStore& local_store_;
-  Semaphore encoding_{1}, sending_if_short_{1};
+  Semaphore encoding_[2] = {Semaphore(1), Semaphore(1)};  // of a solve, and of the classes that yield to it
+  Semaphore sending_if_short_{1};
   Semaphore in_flight_;
   Rpc::Registration service_;
 };

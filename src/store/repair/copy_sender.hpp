@@ -26,6 +26,7 @@ class CopySender {
 
   // Never waits.
   void owe(const BlockId& id);
+  bool owes(const BlockId& id) const { return owed_.contains(id); }
 
   enum class Haste {
     none,
