@@ -1474,6 +1474,7 @@ components:
         wan_rounds: {type: integer}
         wan_bytes:
           type: object
+          description: Between the sites. It leaves out the parity that a coded matrix gets before its commit.
           properties: {upload: {type: integer}, solve: {type: integer}}
         attempts:
           type: array
