@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "cli/console.hpp"
+#include "cli/solve_here.hpp"
 #include "node/process.hpp"
 
 namespace farsolve::cli {
@@ -82,6 +83,7 @@ int run(int argc, char** argv) {
   add_under("Commands for clusters", app, invocation,
             {add_cluster_commands, add_doctor_command, add_upgrade_command, add_backup_commands,
              add_init_command, add_local_command});
+  add_serve_here_command(app);
   read_integers_as_decimal(app);
   app.footer(kFooter);  // last, or every command would inherit it
 

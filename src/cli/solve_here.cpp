@@ -7,9 +7,7 @@
 #include "node/api/documents/documents.hpp"
 
 namespace farsolve::cli {
-namespace {
 
-// The first option that only a cluster can honour, if there is any.
 const char* option_for_cluster(const Invocation& invocation, const SubmitOptions& options) {
   const std::pair<bool, const char*> given[] = {
       {options.id.has_value(), "--id"},       {!options.keep.empty(), "--keep"},
@@ -20,7 +18,6 @@ const char* option_for_cluster(const Invocation& invocation, const SubmitOptions
   return found == std::end(given) ? nullptr : found->second;
 }
 
-// Those of a job's fields that mean something without one.
 Json document_of(const here::Outcome& outcome, const here::Machine& machine) {
   const Json all = node::job_document({outcome.record});
   Json document;
@@ -55,8 +52,6 @@ Json document_of(const here::Outcome& outcome, const here::Machine& machine) {
   document["here"] = {{"host", host}, {"cores", machine.threads}, {"readings", outcome.readings}};
   return document;
 }
-
-}  // namespace
 
 bool is_solved_here(const Invocation& invocation, const SubmitOptions& options) {
   const char* const option = option_for_cluster(invocation, options);

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cli/group_commands.hpp"
+#include "cli/here_hint.hpp"
 #include "cli/job_inputs.hpp"
 #include "cli/report.hpp"
 #include "cli/rhs_shares.hpp"
@@ -91,7 +92,9 @@ void solve(Invocation& invocation, const Options& options) {
   if (input.b) output.expect_x(input.b->rows(), input.b->cols());
   if (is_here) return solve_here(invocation, options, *input.a, *input.b, output);
   const auto cluster = connect(invocation);
+  std::optional<HereHint> hint(std::in_place, *cluster, invocation, options, input.a.get());
   const Json queued = acknowledge(*cluster, options, input.a.get(), input.b.get(), input.model.get());
+  hint.reset();
   // Once the job is acknowledged or has ended, no outage is a reason to give up.
   for (bool is_known = client::has_ended(queued);; is_known = false) {
     const Json job =

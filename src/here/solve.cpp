@@ -20,6 +20,16 @@
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::here {
+
+class KeptFactors::Solver {
+ public:
+  virtual ~Solver() = default;
+  virtual Outcome run(Instant began) = 0;
+  // After a run that has solved, for other loads or another transposition. Nothing if that needs other
+  // factors.
+  virtual std::optional<Outcome> run_again(const client::Submission& submission) = 0;
+};
+
 namespace {
 
 using job::AttemptFailure;
@@ -66,7 +76,7 @@ pb::Job record_of(const client::Submission& submission) {
 
 // Climbs the ladder until an attempt has the last word.
 template <numeric::Entry E>
-class Solver {
+class Solver final : public KeptFactors::Solver {
  public:
   Solver(const client::Submission& submission, Machine machine, const Observer& observer)
       : submission_(submission),
@@ -82,7 +92,7 @@ class Solver {
     if (!job_.too_large_for_dense()) settings_.low_rank_from_n = kLowRankFrom;
   }
 
-  Outcome run(Instant began) {
+  Outcome run(Instant began) override {
     clock_ = began;
     const std::optional<double> sampled =
         scheduler::is_worth_sampling(job_, settings_) ? sample() : std::nullopt;
@@ -97,6 +107,34 @@ class Solver {
       if (!failure) job_.set_state(pb::SOLVED);
     }
     return outcome();
+  }
+
+  std::optional<Outcome> run_again(const client::Submission& submission) override {
+    if (has_special_scales() && submission.transpose != submission_.transpose) return std::nullopt;
+    submission.matrix->check_unchanged();
+    pb::Job job = record_of(submission);
+    *job.mutable_matrix() = job_.matrix();
+    *job.add_attempts() = attempt();
+    Loads<E> loads(*submission.rhs, job);
+    numeric::RemoteSystem<E> system = with_products(*factors_, job);
+    std::optional<numeric::Certificate>& certificate = certificates_[submission.transpose];
+    system.certificate = certificate;
+    const numeric::Findings findings = loads.solve(system, job, memory_);
+    submission.matrix->check_unchanged();
+    job::describe(findings, *job.mutable_accuracy());
+    job.mutable_attempts(0)->set_passes(findings.passes);
+    job.mutable_attempts(0)->set_reused_factors(true);
+    if (findings.verdict == numeric::Verdict::solved) {
+      certificate = findings.certificate();
+      job.set_state(pb::SOLVED);
+      return Outcome{job, loads.x(job), rows_.readings()};
+    }
+    const AttemptFailure failure = job::attempt_failure_of(findings);
+    if (!failure.final) return std::nullopt;
+    job.mutable_attempts(0)->set_outcome(failure.outcome);
+    job.set_state(pb::FAILED);
+    job.set_reason(failure.detail);
+    return Outcome{job, std::nullopt, rows_.readings()};
   }
 
  private:
@@ -146,12 +184,14 @@ class Solver {
 
     observer_("refining", 0.7);
     const numeric::Findings findings =
-        loads_->solve(with_products(std::get<0>(std::move(factored))), job_, memory_);
+        loads_->solve(with_products(std::get<0>(factored), job_), job_, memory_);
     job_.mutable_timing()->set_refine_s(job_.timing().refine_s() + lap());
     attempt().set_passes(findings.passes);
     job::describe(findings, *job_.mutable_accuracy());
-    if (findings.verdict == numeric::Verdict::solved) return std::nullopt;
-    return job::attempt_failure_of(findings);
+    if (findings.verdict != numeric::Verdict::solved) return job::attempt_failure_of(findings);
+    factors_ = std::get<0>(std::move(factored));
+    certificates_[submission_.transpose] = findings.certificate();
+    return std::nullopt;
   }
 
   void take_survey() {
@@ -206,7 +246,7 @@ class Solver {
   }
 
   // The system that was asked for, which only the exact rows may judge.
-  numeric::RemoteSystem<E> with_products(numeric::RemoteSystem<E> system) {
+  numeric::RemoteSystem<E> with_products(numeric::RemoteSystem<E> system, const pb::Job& job) {
     const auto adjoint_in = [this](const numeric::Scaling& scaling) -> numeric::Multiply<E> {
       return std::bind_front(&Passes<E>::multiply_adjoint, passes_, scaling);
     };
@@ -216,8 +256,8 @@ class Solver {
     };
     system.seed = survey_->checksum;
     system.may_give_way = system.rough && scheduler::has_fp64_rung_left(job_);
-    if (!submission_.transpose) return system;
-    return numeric::transposed_system<E>(system, special_scales().of_transpose, job::transposition_of(job_),
+    if (!job.options().transpose()) return system;
+    return numeric::transposed_system<E>(system, special_scales().of_transpose, job::transposition_of(job),
                                          adjoint_in(special_scales().of_stored));
   }
 
@@ -242,7 +282,7 @@ class Solver {
   }
 
   const client::Submission& submission_;
-  const Observer& observer_;
+  const Observer observer_;
   Settings settings_;
   pb::Job job_;
   Pool pool_;
@@ -256,8 +296,33 @@ class Solver {
   std::optional<numeric::TransposedScaling> special_scales_;
   std::optional<Loads<E>> loads_;
   std::optional<low_rank::Analysis> analysis_;
-  std::pair<Index, bool> analysed_for_;  // the width, and whether the scales are special
+  std::pair<Index, bool> analysed_for_;              // the width, and whether the scales are special
+  std::optional<numeric::RemoteSystem<E>> factors_;  // that have solved it
+  std::array<std::optional<numeric::Certificate>, 2> certificates_;  // of A, and of its transpose
 };
+
+std::unique_ptr<KeptFactors::Solver> solver_for(const client::Submission& submission, Machine machine,
+                                                const Observer& observer) {
+  return job::with_entry(submission.matrix->dtype(), [&]<class E>(E) -> std::unique_ptr<KeptFactors::Solver> {
+    return std::make_unique<Solver<E>>(submission, machine, observer);
+  });
+}
+
+// Checks the submission first.
+Outcome within_memory(const client::Submission& submission,
+                      const std::function<Outcome(Instant began)>& solve) {
+  const Instant began = std::chrono::steady_clock::now();
+  client::check_options(submission);
+  client::check_beside_matrix(submission, client::parts_of(*submission.matrix).n);
+  try {
+    return solve(began);
+  } catch (const std::bad_alloc&) {
+    throw Failure(
+        error(Code::invalid,
+              "the system is too large to solve here: the memory ran out. Solve it on a cluster, or "
+              "on a machine with more memory"));
+  }
+}
 
 }  // namespace
 
@@ -276,20 +341,46 @@ Machine Machine::at_hand() {
 }
 
 Outcome solve(const client::Submission& submission, Machine machine, const Observer& observer) {
-  const Instant began = std::chrono::steady_clock::now();
-  client::check_options(submission);
-  client::check_beside_matrix(submission, client::parts_of(*submission.matrix).n);
   const auto kept = keep_idle_buffers(machine.memory / kMemoryPerIdleBuffers);
-  observer("reading A", 0);
-  try {
-    return job::with_entry(submission.matrix->dtype(),
-                           [&]<class E>(E) { return Solver<E>(submission, machine, observer).run(began); });
-  } catch (const std::bad_alloc&) {
-    throw Failure(
-        error(Code::invalid,
-              "the system is too large to solve here: the memory ran out. Solve it on a cluster, or "
-              "on a machine with more memory"));
-  }
+  return within_memory(submission, [&](Instant began) {
+    observer("reading A", 0);
+    return solver_for(submission, machine, observer)->run(began);
+  });
+}
+
+KeptFactors::KeptFactors(client::Submission submission, Machine machine)
+    : given_(std::move(submission)),
+      machine_(machine),
+      idle_buffers_(keep_idle_buffers(machine.memory / kMemoryPerIdleBuffers)) {}
+KeptFactors::~KeptFactors() = default;
+
+Outcome KeptFactors::solve(const client::RowSource& b, Trans trans) {
+  client::Submission submission = given_;
+  submission.rhs = &b;
+  submission.transpose = trans != Trans::none, submission.conjugate = trans == Trans::conjugate;
+  if (submission.transpose) submission.scales = nullptr;  // they are those of A's unknowns
+  return within_memory(submission, [&](Instant began) {
+    if (submission.scales != factored_.scales) solver_.reset();
+    if (auto outcome = solver_ ? solver_->run_again(submission) : std::nullopt) return std::move(*outcome);
+    solver_.reset(), factored_ = submission;
+    auto fresh = solver_for(factored_, machine_, [](const std::string&, double) {});
+    Outcome outcome = fresh->run(began);
+    if (outcome.x) solver_ = std::move(fresh);
+    return outcome;
+  });
+}
+
+std::optional<Guess> guess_time(Index n, Dtype dtype, bool is_dense, Machine machine) {
+  // Slower than any solve that was measured (journal/4142). A file that is not cached is read six times.
+  constexpr double kFlopsOfCore = 40e9, kCoreSecondsPerByte = 25e-9, kReadingSecondsPerByte = 6 / 0.5e9;
+  constexpr double kCompressedShare = 0.1;
+  const auto size = double(n * n * entry_bytes(dtype)), memory = double(machine.memory);
+  const bool must_compress = !is_dense && n >= kLowRankFrom;
+  if (size * (must_compress ? kCompressedShare : 0.5) > kDenseShare * memory) return std::nullopt;
+  const double flops = must_compress ? 0 : 2.0 / 3 * std::pow(n, 3) * double(products_per_entry(dtype));
+  return Guess{Seconds((flops / kFlopsOfCore + size * kCoreSecondsPerByte) / double(machine.threads) +
+                       (2 * size > memory ? size * kReadingSecondsPerByte : 0)),
+               must_compress};
 }
 
 }  // namespace farsolve::here

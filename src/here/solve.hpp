@@ -2,6 +2,7 @@
 
 #include "client/rows/rows_in_memory.hpp"
 #include "client/upload/upload.hpp"
+#include "core/api/held.hpp"
 #include "farsolve/job.pb.h"
 
 // A whole solve in this process: a cluster's ladder, factors, gate and verdict, with no cluster and no job.
@@ -28,5 +29,32 @@ using Observer = std::function<void(const std::string& activity, double fraction
 // Of the submission it takes the matrix, b, the scales and the solver's options. Throws Failure if those are
 // invalid, if a file changes meanwhile, or if the machine has too little memory.
 Outcome solve(const client::Submission& submission, Machine machine, const Observer& observer);
+
+// The same for one b after another. It factors for the first, and again only if those factors fall short.
+class KeptFactors {
+ public:
+  class Solver;
+
+  // It ignores the submission's b and transposition. The matrix and the scales must outlive it.
+  KeptFactors(client::Submission submission, Machine machine);
+  ~KeptFactors();
+
+  // Every pass compares A's rows with their first reading, so this throws Failure once they have changed.
+  Outcome solve(const client::RowSource& b, Trans trans);
+
+ private:
+  const client::Submission given_;
+  const Machine machine_;
+  const std::shared_ptr<void> idle_buffers_;
+  client::Submission factored_;  // whose b is gone
+  std::unique_ptr<Solver> solver_;
+};
+
+struct Guess {
+  Seconds time;
+  bool must_compress;
+};
+// Rather too long than too short. Nothing if the factors will not fit.
+std::optional<Guess> guess_time(Index n, Dtype dtype, bool is_dense, Machine machine);
 
 }  // namespace farsolve::here

@@ -18,7 +18,7 @@ from common import BAD_INPUT, NO_SUCH_JOB, UNAVAILABLE, Example, NewCluster, new
 from test_held import N, numbers
 
 import farsolve
-from farsolve_lab import Cluster, Json
+from farsolve_lab import Cluster, Json, wait_until
 
 
 class Relay(socketserver.ThreadingTCPServer):
@@ -166,3 +166,17 @@ def test_wait_then_runs_a_command_that_gets_the_facts_as_text(cluster: Cluster, 
     assert cluster.run("wait", solved.id, then=" ").code == BAD_INPUT
     assert cluster.run("wait", new_id(), then=f"touch {trace}").code == NO_SUCH_JOB
     assert not trace.exists()
+
+
+def test_a_slow_upload_gets_the_hint_that_here_is_sooner(cluster: Cluster, scratch: Path,
+                                                         example: Example) -> None:
+    system = example("random", 1500)
+    office = in_office(cluster, scratch, "max_upload_mbit = 1")
+    sender = office.start("solve", system.a, system.b, "-o", system.x)
+    try:
+        wait_until(lambda: "--here" in sender.said() or sender.done, "the hint")
+    finally:
+        sender.kill()
+    job_id = sender.said().split()[1]
+    assert "\nhint: at " in sender.said() and cluster.status(job_id)["state"] == "uploading"
+    cluster.ask("delete", job_id)

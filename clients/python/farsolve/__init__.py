@@ -17,6 +17,7 @@ from .errors import (Error, IdTaken, Inaccurate, InvalidInput, JobCancelled, Job
 from .factors import Factors
 from .group import Group
 from .job import Job
+from .local_factors import LocalFactors
 from .lu import lu_attach, lu_factor, lu_solve
 from .model import Model
 from .outcome import Outcome
@@ -26,7 +27,7 @@ __version__ = _Path(__file__).with_name("VERSION").read_text().strip()
 
 __all__ = [
     "solve", "submit", "sweep", "attach", "estimate", "share_of_rows", "lu_factor", "lu_solve", "lu_attach",
-    "Client", "Job", "Factors", "Blocks", "Model", "Outcome", "Group",
+    "Client", "Job", "Factors", "LocalFactors", "Blocks", "Model", "Outcome", "Group",
     "Status", "Attempt", "Recovery", "MatrixStatus",
     "Error", "InvalidInput", "JobFailed", "SingularMatrix", "Inaccurate", "JobCancelled", "Unavailable",
     "Timeout", "IdTaken", "NoSuchJob", "NotAllowed", "OverQuota", "LinAlgError", "LinAlgWarning",

@@ -27,15 +27,20 @@ def matrix_in(job: Json) -> Json:
     return matrix | {"id": f"{job['owner']}/{job['id'].rpartition('/')[2]}"}
 
 
+def letter_of(trans: int) -> str:
+    if not isinstance(trans, int | np.integer) or trans not in (0, 1, 2):
+        raise InvalidInput(f"trans is 0, 1 or 2, and not {trans!r}")
+    return "NTC"[trans]
+
+
 def ask(session: Session, id: str, matrix: Json, given: ArrayLike, trans: int, deadline: Deadline, *,
         multiplies: bool) -> Array:
     """It brings `matrix` up to date."""
-    if not isinstance(trans, int | np.integer) or trans not in (0, 1, 2):
-        raise InvalidInput(f"trans is 0, 1 or 2, and not {trans!r}")
+    letter = letter_of(trans)
     with ExitStack() as open_files, concerning(id, "It is safe to repeat the call."):
         source = open_loads_of_known_shape(given, open_files, "X" if multiplies else "b")
         x = np.empty(source.shape or (), np.result_type(matrix["matrix_dtype"], source.dtype))
-        reply = session.call("lu_solve", matrix=dict(matrix), transpose="NTC"[trans], size=x.nbytes,
+        reply = session.call("lu_solve", matrix=dict(matrix), transpose=letter, size=x.nbytes,
                              multiplies=multiplies, sources={"b": source, "x": InMemory(x, "x")},
                              deadline=deadline)
         if reply["failed_job"] and (failure := Status.of(reply["failed_job"]).failure()):

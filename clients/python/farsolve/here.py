@@ -54,7 +54,7 @@ def _hidden_rounding(source: Source) -> float:
     return float(max(source.description.get("rounding", 0), 2**-23 if is_widened else 0))
 
 
-def _copy(source: Source, name: str, file: IO[bytes]) -> None:
+def copy(source: Source, name: str, file: IO[bytes]) -> None:
     single = np.dtype("<c8" if source.dtype.kind == "c" else "<f4")
     dtype = single if _stays_single(source) else source.dtype
     shape = (source.width,) * 2 if isinstance(source, Yielded) else source.shape or ()
@@ -71,7 +71,7 @@ def _copy(source: Source, name: str, file: IO[bytes]) -> None:
 
 
 def _flags(options: Json, sources: dict[str, Source]) -> list[str]:
-    rounding = max(_hidden_rounding(sources["A"]), _hidden_rounding(sources["b"]))
+    rounding = max(_hidden_rounding(sources[name]) for name in ("A", "b") if name in sources)
     stated = options["entry_error"]
     if rounding and (stated is None or stated > 1e-15):
         stated = max(stated or 0, rounding)
@@ -81,48 +81,78 @@ def _flags(options: Json, sources: dict[str, Source]) -> list[str]:
             *(f"--{name}" for name in ("transpose", "conjugate") if options[name])]
 
 
-def solve(sources: dict[str, Source], options: Json, timeout: float | None) -> Array:
+def scratch_folder() -> str:
+    return os.environ.get("TMPDIR") or "/var/tmp"  # not /tmp, which is often in memory
+
+
+class Call:
+    """Of the command."""
+
+    def __init__(self) -> None:
+        self._program, added = _command()
+        self.flags: list[str] = []
+        self.environment = os.environ | added
+        self.paths: dict[str, str] = {}  # by the input's name
+        self.copies: dict[str, str] = {}  # the names of those that are copies, by their paths
+        self.descriptors: list[int] = []
+
+    def add_copy(self, name: str, file: IO[bytes]) -> None:
+        self.descriptors.append(file.fileno())
+        self.paths[name] = f"/proc/self/fd/{file.fileno()}"
+        self.copies[self.paths[name]] = name
+
+    def words(self, *first: str) -> list[str]:
+        scales = [f"--scales={self.paths['scales']}"] if "scales" in self.paths else []
+        return [self._program, *first, self.paths["A"], self.paths["b"], *self.flags, *scales]
+
+
+def prepare(sources: dict[str, Source], options: Json, held: ExitStack) -> Call:
     """What is not in a file goes into one without a name, which no crash can leave behind."""
     check_none_is_empty(sources)
     if isinstance(a := sources["A"], Yielded) and not a.width:
         raise InvalidInput("the blocks of A have no entries")
-    program, environment = _command()
-    scratch = os.environ.get("TMPDIR") or "/var/tmp"  # not /tmp, which is often in memory
-    with ExitStack() as held:
-        names, descriptors = {}, []
-        for name, source in sources.items():
-            if isinstance(source, File):
-                names[name] = os.path.join(os.curdir, os.fsdecode(bytes(source.description["path"])))
-                continue
-            try:
-                _copy(source, name, file := held.enter_context(tempfile.TemporaryFile(dir=scratch)))
-            except OSError as problem:
-                problem.add_note(f"here=True copies {name} to {scratch}. TMPDIR chooses another folder.")
-                raise
-            descriptors.append(file.fileno())
-            names[name] = f"/proc/self/fd/{file.fileno()}"
-        x_file = Path(held.enter_context(tempfile.TemporaryDirectory(dir=scratch))) / "x.npy"
-        words = [program, "--json", "solve", "--here", names["A"], names["b"], f"--output={x_file}",
-                 *_flags(options, sources), *([f"--scales={names['scales']}"] if "scales" in names else [])]
+    call, scratch = Call(), scratch_folder()
+    for name, source in sources.items():
+        if isinstance(source, File):
+            call.paths[name] = os.path.join(os.curdir, os.fsdecode(bytes(source.description["path"])))
+            continue
         try:
-            done = subprocess.run(words, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, timeout=timeout,
-                                  stderr=subprocess.PIPE, pass_fds=descriptors, env=os.environ | environment)
+            copy(source, name, file := held.enter_context(tempfile.TemporaryFile(dir=scratch)))
+        except OSError as problem:
+            problem.add_note(f"here=True copies {name} to {scratch}. TMPDIR chooses another folder.")
+            raise
+        call.add_copy(name, file)
+    call.flags = _flags(options, sources)
+    return call
+
+
+def solve(sources: dict[str, Source], options: Json, timeout: float | None) -> Array:
+    with ExitStack() as held:
+        call = prepare(sources, options, held)
+        x_file = Path(held.enter_context(tempfile.TemporaryDirectory(dir=scratch_folder()))) / "x.npy"
+        try:
+            done = subprocess.run(call.words("--json", "solve", "--here", f"--output={x_file}"),
+                                  stdin=subprocess.DEVNULL, capture_output=True, timeout=timeout,
+                                  pass_fds=call.descriptors, env=call.environment)
         except subprocess.TimeoutExpired:
             raise Timeout(f"timed out after {timeout} s; nothing was saved") from None
-        _check(done, {path: name for name, path in names.items() if not isinstance(sources[name], File)})
+        if done.returncode < 0 or not done.stdout:
+            raise death(done.returncode, done.stderr)
+        check_outcome(json.loads(done.stdout), call.copies)
         x: Array = np.load(x_file)
     return x
 
 
-def _check(done: "subprocess.CompletedProcess[bytes]", copies: dict[str, str]) -> None:
-    if done.returncode < 0 or not done.stdout:
-        raise Unavailable(f"the solve ended with code {done.returncode}; if that is -9, the memory may "
-                          f"have run out. {done.stderr.decode(errors='replace')}".strip())
-    outcome = json.loads(done.stdout)
+def death(code: int, last_words: bytes) -> Unavailable:
+    return Unavailable(f"the solve ended with code {code}; if that is -9, the memory may have run out. "
+                       f"{last_words.decode(errors='replace')}".strip())
+
+
+def check_outcome(outcome: Json, copies: dict[str, str]) -> None:
     if message := outcome.get("error"):
         for path in sorted(copies, key=len, reverse=True):
             message = message.replace(path, copies[path])
-        raise (InvalidInput if done.returncode == INVALID else Unavailable)(message)
+        raise (InvalidInput if outcome["exit"] == INVALID else Unavailable)(message)
     if outcome["state"] != "solved":
         raise failure_of(outcome["attempts"][-1]["outcome"], outcome["reason"])
     if outcome["warning"]:

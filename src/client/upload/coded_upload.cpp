@@ -15,8 +15,6 @@ namespace {
 
 using codec::Effort;
 
-// A smaller matrix compresses less, costs more to code, and has too few strips to spread (journal/3711).
-constexpr Bytes kLeastCoded = kGiB;
 constexpr Seconds kTimeToProbe{0.4};
 constexpr int kMostTriesOfCuts = 4;
 // After so many refusals, no more is coded.

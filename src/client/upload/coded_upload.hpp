@@ -6,6 +6,9 @@
 
 namespace farsolve::client {
 
+// A smaller matrix compresses less, costs more to code, and has too few strips to spread (journal/3711).
+inline constexpr Bytes kLeastCoded = kGiB;
+
 // Sends a submission's own matrix in slabs, if that is its form. It remembers the cut and the sums from one
 // opening of the upload to the next. Its calls throw Failure.
 class CodedUpload {

@@ -58,7 +58,7 @@ class Held : public testing::TestWithParam<std::string> {
     cluster.at(name, [&](Worker& worker) { return capture([&] { body(worker); }); }).value();
   }
 
-  // Checks any x that it gets.
+  // Checks any x that it gets, or with `multiplies` any product.
   Result<With<SolvedHeld>> ask(const std::string& via, bool transpose = false, const std::string& user = "",
                                Index host = 0) {
     constexpr Index kCount = 2;
@@ -68,17 +68,19 @@ class Held : public testing::TestWithParam<std::string> {
     *request.mutable_job() = job;
     request.set_user(user);
     request.set_host(host);
+    request.set_multiplies(multiplies);
     request.set_rhs_count(kCount);
     request.set_transpose(transpose);
     request.set_rhs_sha256(sha256(b.view()));
     const auto reply = cluster.once_at(
         via, [&](Worker& worker) { return capture([&] { return worker.held_solves().solve(request, b); }); });
+    const Buffer x = reply && !multiplies ? reply->payload : b, y = reply && multiplies ? reply->payload : b;
     for (Index place = 0; reply && place < kOrder * kCount; ++place) {
       const Index i = place / kCount;
-      double rest = b.as<double>()[place], size = std::abs(rest);
+      double rest = y.as<double>()[place], size = std::abs(rest);
       for (Index j = 0; j < kOrder; ++j) {
         const double term = a.as<double>()[transpose ? j * kOrder + i : i * kOrder + j] *
-                            reply->payload.as<double>()[j * kCount + place % kCount];
+                            x.as<double>()[j * kCount + place % kCount];
         rest -= term, size += std::abs(term);
       }
       EXPECT_LE(std::abs(rest), 1e-13 * size);
@@ -140,6 +142,7 @@ class Held : public testing::TestWithParam<std::string> {
   std::map<std::string, matrix::TabulatedLauncher> launchers;
   pb::Job job;
   Index cases = 0;
+  bool multiplies = false;
   Cluster cluster{1};
 };
 
@@ -226,6 +229,29 @@ TEST_P(Held, OutliveAPauseACrashACutSiteAndTheLossOfAllMemory) {
     for (const char* name : kWorkers) world.node(name).restart();
     EXPECT_TRUE(eventually([&] { return sleep_for(Seconds(1)), cluster.formed(); }));
     EXPECT_EQ(insist(via), is_resident() ? 0 : 1);
+  });
+}
+
+TEST_P(Held, GiveOnlyRightProductsWhileEachWorkerInTurnIsKilled) {
+  cluster.run([&] {
+    factor();
+    multiplies = true;
+    for (const bool transpose : {false, true}) ask("a1", transpose).value();
+    for (Index i = 0; i < std::ssize(kWorkers); ++i) {
+      const std::string via = far_from(kWorkers[i], 0);
+      insist(via);
+      bool is_killed = false;
+      const auto keep_asking = [&] {
+        for (Index asked = 0; !is_killed; ++asked) std::ignore = ask(via, asked % 2);
+      };
+      side_by_side(keep_asking, [&] {
+        sleep_for(Seconds(0.1 + 0.017 * double(i)));
+        cluster.world.node(kWorkers[i]).crash(), is_killed = true;
+      });
+      EXPECT_LE(insist(via), is_resident() ? 0 : 1);
+      cluster.world.node(kWorkers[i]).restart();
+      EXPECT_TRUE(eventually([&] { return cluster.formed(); }));
+    }
   });
 }
 
