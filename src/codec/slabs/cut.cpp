@@ -1,5 +1,7 @@
 #include "codec/slabs/cut.hpp"
 
+#include <numeric>
+
 #include "codec/base/bytes.hpp"
 #include "core/api/parts.hpp"
 
@@ -11,6 +13,15 @@ constexpr std::uint8_t kCutVersion = 1;
 constexpr Bytes kBytesBesideTile = 20;
 
 }  // namespace
+
+Order strips_of_parts(Index n, Dtype dtype) {
+  const Index of_part = MatrixParts{n, dtype}.rows_per_part();
+  const Index height = (kClusterSize + of_part / 2) / of_part * of_part;
+  std::vector<Index> rows(n), sizes(n / height, height);
+  std::iota(rows.begin(), rows.end(), 0);
+  if (n % height > 0) sizes.push_back(n % height);
+  return Order::of(std::move(rows), sizes).value();
+}
 
 Cut::Cut(std::string key, Dtype dtype, Ordering ordering)
     : key_(std::move(key)), dtype_(dtype), ordering_(std::move(ordering)) {
@@ -27,6 +38,8 @@ Cut::Cut(std::string key, Dtype dtype, Ordering ordering)
   }
   first_clusters_.push_back(cols().clusters());
 }
+
+bool Cut::has_strips_of_parts() const { return rows() == strips_of_parts(n(), dtype_); }
 
 Shape Cut::tile_shape(Index strip, Index cluster) const {
   return {std::ssize(rows().cluster(strip)), std::ssize(cols().cluster(cluster)), numbers_per_entry(dtype_)};

@@ -13,6 +13,9 @@
 //   u8 version = 1 | u8 numbers in an entry | u32 n | field: key | field: rows' order | field: columns' order
 namespace farsolve::codec {
 
+// The rows as they are numbered, in strips of whole raw parts.
+Order strips_of_parts(Index n, Dtype dtype);
+
 class Cut {
  public:
   static constexpr Bytes kLongestKey = 1024;
@@ -34,6 +37,9 @@ class Cut {
   Index band_of(Index slab) const { return slab % bands(); }
   // A band has the clusters of columns from this one up to the next band's first.
   Index first_cluster(Index band) const { return first_clusters_[band]; }
+
+  // Whether each strip is a run of raw parts, so that a sender needs only a run of rows to make it.
+  bool has_strips_of_parts() const;
 
   Shape tile_shape(Index strip, Index cluster) const;
   Bytes raw_size(Index slab) const;

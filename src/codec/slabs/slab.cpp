@@ -1,6 +1,7 @@
 #include "codec/slabs/slab.hpp"
 
 #include "codec/strips/spares.hpp"
+#include "core/api/parts.hpp"
 
 namespace farsolve::codec {
 namespace {
@@ -86,6 +87,19 @@ Status Slab::for_each_piece(const ServesIn& serves, const VisitPiece& visit) con
         });
     if (thrown) std::rethrow_exception(thrown);
     return decoded;
+  });
+}
+
+Status Slab::decode_into(const std::map<Index, Buffer>& parts) const {
+  const Index n = cut_->n(), height = MatrixParts{n, cut_->dtype()}.rows_per_part();
+  return decode([&](std::span<const Index> rows, std::span<const Index> cols, ConstTile tile) {
+    const Index width = tile.shape.parts;
+    for (Index i = 0; i < std::ssize(rows); ++i) {
+      const auto part = parts.find(rows[i] / height);
+      if (part == parts.end()) continue;
+      double* const row = part->second.as<double>().data() + rows[i] % height * n * width;
+      for (Index j = 0; j < std::ssize(cols); ++j) std::copy_n(tile[i] + j * width, width, row + cols[j] * width);
+    }
   });
 }
 

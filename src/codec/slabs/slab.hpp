@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "codec/decoder.hpp"
 #include "codec/identity/sum.hpp"
 #include "codec/slabs/cut.hpp"
@@ -38,6 +40,8 @@ class Slab {
       std::function<void(Index cluster, const Piece&, const Factors*, std::span<const double>)>;
   using ServesIn = std::function<bool(Index cluster, const Piece&, const Factors&)>;
   Status for_each_piece(const ServesIn& serves, const VisitPiece& visit) const;
+  // Writes its entries of these raw parts of the matrix, which are by their numbers.
+  Status decode_into(const std::map<Index, Buffer>& parts) const;
 
  private:
   Slab(const Cut& cut, Index strip) : cut_(&cut), strip_(strip) {}

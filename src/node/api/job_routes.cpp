@@ -298,7 +298,8 @@ HttpReply Api::begin_run(const HttpRequest& request) {
 HttpReply Api::compare(const HttpRequest& request) {
   const std::string id = managed_job(request);
   const auto [share, memory] = read_document(request);
-  const RunOfJob of{id, parse_shape(share).parts(), share.value("run", "")};
+  RunOfJob of{id, parse_shape(share).parts(), share.value("run", "")};
+  if (const std::string cut = parameter(request, "cut"); !cut.empty()) of.cut = parse_digest(cut);
   const pb::Job job = worker_.uploads().compare(of, parse_share(share)).value();
   check_input(request, job);
   Json document = acknowledgement_document({job}, of.run);

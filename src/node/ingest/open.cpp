@@ -147,7 +147,13 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
                         std::optional<std::uint64_t> sum) {
                    const Shape shape{upload.parts.n, 1, upload.parts.dtype};
                    store_assembled_part(upload, {upload.job_id, shape, part, digest, bytes, {}, now(), sum});
-                 }) {}
+                 }),
+      converter_(rpc, store,
+                 {[this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
+                    const Shape shape{upload.parts.n, 1, upload.parts.dtype};
+                    store_assembled_part(upload, {upload.job_id, shape, part, digest, bytes, {}, now()});
+                  },
+                  std::bind_front(&Uploads::store_converted_slab, this)}) {}
 
 Error Uploads::taken(const std::string& id) {
   probe("node.id_taken");

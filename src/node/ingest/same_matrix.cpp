@@ -1,10 +1,12 @@
 #include "node/ingest/same_matrix.hpp"
 
-#include <cstring>
 #include <numeric>
 #include <set>
 
 #include "codec/slabs/slab.hpp"
+#include "control/jobs/matrix_use.hpp"
+#include "core/api/job_id.hpp"
+#include "core/validation.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/api/patched_matrix.hpp"
 #include "core/api/share.hpp"
@@ -75,24 +77,13 @@ class SecondReading {
   std::map<Index, Buffer> read(const matrix::Manifest& manifest, std::span<const Index> parts) const {
     std::map<Index, Buffer> numbers;
     for (const Index part : parts) numbers[part] = Buffer::allocate(parts_.size(part));
-    const Index width = numbers_per_entry(parts_.dtype), height = parts_.rows_per_part();
-    const auto scatter = [&](std::span<const Index> rows, std::span<const Index> cols,
-                             codec::ConstTile tile) {
-      for (Index i = 0; i < std::ssize(rows); ++i) {
-        const auto part = numbers.find(rows[i] / height);
-        if (part == numbers.end()) continue;
-        double* const row = part->second.as<double>().data() + rows[i] % height * parts_.n * width;
-        for (Index j = 0; j < std::ssize(cols); ++j)
-          std::memcpy(row + cols[j] * width, tile.data + i * tile.stride + j * width, width * kNumberBytes);
-      }
-    };
     for (const Index strip : strips_of(parts)) {
       for_each_index(cut_->bands(), kSlabsAtOnce, [&](Index band) {
         const Index index = cut_->slab_at(strip, band);
         const matrix::Manifest::Entry& slab = manifest.parts[index];
         if (!slab.is_found) throw Failure({Code::not_found, "some of it is no longer stored"});
         const Buffer bytes = store_.get({matrix_.bucket(), index, slab.stored.block}, slab.holders).value();
-        offload(Lane::io, [&] { codec::Slab::parse(*cut_, index, bytes.view())->decode(scatter).value(); });
+        offload(Lane::io, [&] { codec::Slab::parse(*cut_, index, bytes.view())->decode_into(numbers).value(); });
       }).value();
     }
     return numbers;
@@ -203,6 +194,19 @@ bool has_same_root(const pb::Job& job, const pb::Job& lender, store::Store& stor
             "nothing shows whether they have the same numbers ({}); name the same job as before, or choose "
             "another id",
             job.id(), same.error().message));
+}
+
+bool has_slabs(store::Store& store, const pb::Job& job, const Digest& cut, const pb::Share& share) {
+  const pb::StoredMatrix& stored = job.matrix();
+  // Sums can be forged, and say nothing between owners.
+  if (stored.coding().cut_sha256() != cut || stored.has_patched() ||
+      owner_of(control::matrix_id_of(job)) != owner_of(job.id()))
+    return share.parts().empty();
+  const std::vector<Digest> sums = digests_in(store.get_blob(stored.manifest())->view());
+  if (!all_between(share.parts(), 0, std::ssize(sums) - 1)) return false;
+  RunningDigest all;
+  for (const Index slab : share.parts()) all.add(sums[slab]);
+  return share.parts().empty() || all.finish() == share.digest();
 }
 
 bool coded_matrix_has(store::Store& store, const pb::Job& job, const pb::Share& share) {

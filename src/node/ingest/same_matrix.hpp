@@ -18,4 +18,7 @@ bool has_same_root(const pb::Job& job, const pb::Job& lender, store::Store& stor
 // if they are gone, or too many.
 bool coded_matrix_has(store::Store& store, const pb::Job& job, const pb::Share& share);
 
+// Of a share whose parts are slabs of that cut. False too if the job has its matrix in another form.
+bool has_slabs(store::Store& store, const pb::Job& job, const Digest& cut, const pb::Share& share);
+
 }  // namespace farsolve::node

@@ -96,6 +96,8 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
         std::max(submission.matrix_rounding.value_or(0), is_its_own ? 0 : rounding_of(sealed)));
     matrix.set_fingerprint(submission.fingerprint);
   }
+  if (submission.coding && submission.assembled)
+    matrix.mutable_coding()->set_sent_bytes(matrix.coding().stored_bytes());
   if (sealed.looks_rounded()) matrix.set_looks_rounded(true);
   if (submission.options.has_entry_error()) matrix.set_entry_error(submission.options.entry_error());
   matrix.set_with_scales(submission.shape.has_scales);
@@ -208,6 +210,12 @@ void Uploads::note_other_version(const Admitted& to, const Part& part) {
 Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Instant deadline) {
   const UploadKey key{job.id(), parts_of(upload), upload.number()};
   const bool is_open = job.state() == pb::UPLOADING, needs_senders = is_open && is_chosen_run(upload.run());
+  // Senders that stay say what they have sent in raw parts, and send those again.
+  std::optional<SharedCut> cut;
+  if (is_open && !needs_senders && !upload.rereadable() && upload.has_coding()) {
+    cut = {upload.coding(), cut_in({job, upload.number()})};
+    if (!cut->cut->has_strips_of_parts()) cut.reset();
+  }
   Result<Shares::Heard> heard = Shares::Heard();
   Scope roll_call;
   if (needs_senders) roll_call.spawn([&] { heard = capture([&] { return shares_.call_roll(key); }); });
@@ -215,7 +223,7 @@ Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Insta
   Marks marks;
   side_by_side(
       [&] {
-        completion = capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline); });
+        completion = capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline, cut); });
       },
       [&] {
         if (is_open && !needs_senders) marks = find_marks(store_, job.id(), upload.number());
@@ -256,13 +264,13 @@ Result<Completion> Uploads::assemble(const std::string& id, const std::string& r
     members_.quorum().check().value();
     const pb::Job job = table_.get(id).value();
     const bool is_open = job.state() == pb::UPLOADING;
-    if (!takes_parts(job) || (!is_open && !job.matrix_of().empty())) return Completion();
+    if (!takes_parts(job) || (!is_open && (!job.matrix_of().empty() || job.matrix().has_coding()))) return Completion();
     touch_now_and_then(id);
     const pb::Upload upload = upload_for(job, run).value();
     const auto completion = capture([&] { return complete(job, upload, now() + kLongestAssembly); });
     // A commit ends the assembly, and drops the other uploads.
     if (!completion && !takes_parts(table_.get(id).value())) return Completion();
-    return is_open ? completion.value() : Completion{completion->parts_left};
+    return is_open && !completion->coding ? completion.value() : Completion{completion->parts_left};
   });
 }
 
@@ -367,14 +375,6 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   const pb::Upload upload = upload_for(open_job, submission.run).value();
   submission.upload = upload.number();
   if (submission.coding) complete_coding(submission, upload);
-  // Its job has given back room that raw parts need. It asks again.
-  if (!submission.coding && upload.coding().stored_bytes() > 0) {
-    update_if_open(id, upload.number(), [&](pb::Job& job) {
-      change_upload(job, upload.number(),
-                    [](pb::Upload& same) { same.mutable_coding()->clear_stored_bytes(); });
-    });
-    throw Failure(begun_again(id));
-  }
   Shape shape = submission.shape;
   if (shares) shape.matrix_dtype = open_job.matrix().dtype();
   check_shape(shape).value();
@@ -404,8 +404,18 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   committed.set_pins(submission.options.keep_s() > 0);
   claims_.check_growth(open_job, committed);
   const auto secured = capture([&] {
-    if (!shares && !submission.matrix_parts && !submission.model)
-      submission.matrix_parts = complete(open_job, upload).digests, submission.assembled = true;
+    if (!shares && !submission.matrix_parts && !submission.model) {
+      const Completion whole = complete(open_job, upload);
+      submission.matrix_parts = whole.digests, submission.coding = whole.coding, submission.assembled = true;
+    }
+  // Its job has given back room that raw parts need. It asks again.
+  if (!submission.coding && upload.coding().stored_bytes() > 0) {
+    update_if_open(id, upload.number(), [&](pb::Job& job) {
+      change_upload(job, upload.number(),
+                    [](pb::Upload& same) { same.mutable_coding()->clear_stored_bytes(); });
+    });
+    throw Failure(begun_again(id));
+  }
     auto redundancy = submission.rereadable && upload.rereadable()
                           ? redundancy_for(open_job, "matrix", upload.number())
                           : store::Redundancy::full;
@@ -539,12 +549,12 @@ void Uploads::close_if(const std::string& id, const std::function<bool(const pb:
 
 Result<pb::Job> Uploads::compare(const RunOfJob& of, const pb::Share& share) {
   return capture([&] {
-    check_share(share, of.parts);
+    if (of.cut.empty()) check_share(share, of.parts);
     members_.quorum().check().value();
     const pb::Job job = table_.get(of.job_id).value();
     refuse_if_spent(job);
     if (job.state() == pb::UPLOADING) return job;
-    const auto agrees = capture([&] { return has_share(job, of.parts, share); });
+    const auto agrees = capture([&] { return of.cut.empty() ? has_share(job, of.parts, share) : has_slabs(store_, job, of.cut, share); });
     if (!agrees && (agrees.error().code != Code::not_found || takes_parts(job)))
       throw Failure({Code::unavailable, agrees.error().message});
     if (!agrees || !agrees.value()) throw Failure(refuse_other_numbers(job, of.run));

@@ -67,7 +67,7 @@ bool is_milestone(const codec::Cut& cut, Index slab, const std::vector<Member>& 
 
 bool Uploads::takes_slabs(const pb::Job& job, const pb::Upload& upload) const {
   if (job.state() != pb::UPLOADING) return upload.has_coding() && has_own_matrix(job);
-  return members_.may_write(Feature::coded_matrices) && !job.sent_in_pieces();
+  return members_.may_write(Feature::coded_matrices) && (upload.has_coding() || !job.sent_in_pieces());
 }
 
 Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const Buffer& bytes) {
@@ -181,10 +181,22 @@ Uploads::Admitted Uploads::admit_slab(const Part& slab, const Digest& cut) {
   Admitted to = admit(slab.job_id, slab.run, parts.n, parts.dtype, slab.asked_at, slab.may_leave,
                       [&](const pb::Upload& upload) { return upload.coding().cut_sha256() == cut; });
   check_has_own_matrix(to.job);
+  if (slab.upload.value_or(to.upload.number) != to.upload.number) throw Failure(begun_again(slab.job_id));
   if (to.listed.has_coding() && to.listed.coding().cut_sha256() == cut) return to;
   if (to.job.state() != pb::UPLOADING)
     throw Failure(error(Code::conflict, "job {} has its matrix in other parts", slab.job_id));
   throw Failure(error(Code::not_found, "There is no upload with that cut in job {}.", slab.job_id));
+}
+
+void Uploads::store_converted_slab(const UploadKey& upload, const Digest& cut, Index index,
+                                   const codec::Sum& sum, const Buffer& bytes) {
+  auto job = hints_.peek(upload.job_id, Instant::max());
+  if (!job || !listed_upload(job.value(), upload.number)) job = table_.get(upload.job_id);
+  const Admitted in(job.value(), upload.number);
+  Part slab{upload.job_id, {upload.parts.n, 1, upload.parts.dtype}, index, digests_.digest_of(bytes), bytes,
+            in.listed.run()};
+  slab.upload = upload.number;
+  put_slab(slab, cut, sum.encode()).value();
 }
 
 Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum, const std::string& home_site,
@@ -193,7 +205,13 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     check_shape(slab.shape).value();
     const auto stated = codec::Sum::decode(sum);
     if (!stated) throw Failure(error(Code::invalid, "sum is not a sum of entries"));
-    const Admitted to = admit_slab(slab, cut_sha256);
+    const auto admitted = capture([&] { return admit_slab(slab, cut_sha256); });
+    if (!admitted && admitted.error().code == Code::conflict) {
+      pb::Share late;
+      late.add_parts(slab.index), late.set_digest(sha256(sum));
+      note_refused({.job_id = slab.job_id, .parts = slab.shape.parts(), .run = slab.run, .cut = cut_sha256}, late);
+    }
+    const Admitted& to = admitted.value();
     const pb::Upload& upload = to.listed;
     const std::string bucket = to.bucket("matrix");
     const std::shared_ptr<const codec::Cut> cut = cut_in(to);
@@ -218,7 +236,9 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     slab.digest = matrix::StoredPart::slab(sum, slab.bytes.size(), slab.digest).block;
     surveys_.strips().watch(store_, bucket, cut);
     if (is_at_home) surveys_.strips().note({bucket, slab.index, slab.digest}, std::move(survey));
+    note_other_version(to, slab);
     const store::Redundancy redundancy = store_part(to, slab, "matrix", Home::of(home, home_site));
+    note_other_version(to, slab);
     probe("node.slab_stored");
     if (is_at_home && redundancy != store::Redundancy::full)
       warmer_.note_part({bucket, slab.index, slab.digest}, matrix_size / std::ssize(workers));

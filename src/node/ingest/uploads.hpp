@@ -76,6 +76,7 @@ struct RunOfJob {
   std::string run = {};
   Instant asked_at = Instant::max();  // see JobHints
   bool may_leave = false;             // the sender has opened the upload as not rereadable
+  Digest cut = {};  // if the parts of its share are slabs
 };
 
 struct Part {
@@ -90,6 +91,7 @@ struct Part {
   std::string home = {};                       // the worker that its sender has chosen, if any
   std::string waypoints = {};                  // of the digest
   bool may_leave = false;                      // see RunOfJob
+  std::optional<std::uint64_t> upload = {};  // of a slab that no other upload of the run may get
 };
 
 struct StoredParts {
@@ -166,7 +168,7 @@ class Uploads {
   // after `wait`, or once the sender should say it again.
   Status hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Share& share, Seconds wait = {});
   // Does for a few seconds what a commit without digests begins with. It has no digests for a job that has
-  // been committed, whose matrix may be another run's.
+  // been committed, whose matrix may be another run's, or for a matrix that is coded.
   Result<Completion> assemble(const std::string& id, const std::string& run = {});
   // Success is the acknowledgement, unless the submission is rereadable and the job comes back provisional.
   // Fails with corrupt if parts that it names must be sent again. `just_opened` is the job as this very
@@ -251,6 +253,8 @@ class Uploads {
 
   bool takes_slabs(const pb::Job& job, const pb::Upload& upload) const;
   Admitted admit_slab(const Part& slab, const Digest& cut);
+  void store_converted_slab(const UploadKey& upload, const Digest& cut, Index index, const codec::Sum& sum,
+                            const Buffer& bytes);
   void give_back_room(const Admitted& to, const codec::Cut& cut);
   std::shared_ptr<const codec::Cut> cut_in(const Admitted& in);
   double fraction_of_slabs(const pb::Job& job, const pb::Upload& upload, Arrivals latest);
@@ -298,7 +302,9 @@ class Uploads {
   std::map<std::string, Instant> stalled_since_;
   std::map<std::string, Arrived> fractions_;
   Scope scope_;
-  Assembler assembler_;  // last, since its fibers use all the rest
+  // Last, since their fibers use all the rest.
+  Assembler assembler_;
+  StripConverter converter_;
 };
 
 }  // namespace farsolve::node

@@ -13,18 +13,6 @@ constexpr Index kPartsAtOnce = 128;
 // Enough to tell the sender what is wrong.
 constexpr std::size_t kMostFaultyParts = 512;
 
-// What is stored of each part: one block for each raw digest.
-std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& bucket,
-                                                         const MatrixParts& parts,
-                                                         store::Redundancy expected) {
-  std::vector<std::vector<store::Holding>> versions(parts.count());
-  for (store::Holding& holding : matrix::one_form_of_each(store.inventory(bucket, expected).value())) {
-    if (matrix::StoredLayout(parts).part_in(holding))
-      versions[holding.id.index].push_back(std::move(holding));
-  }
-  return versions;
-}
-
 std::vector<Member> live_workers(const Directory& directory) {
   std::vector<Member> workers = directory.workers();
   std::erase_if(workers, [](const Member& worker) { return !worker.live; });
@@ -45,12 +33,13 @@ struct Faults {
 class Round {
  public:
   Round(Rpc& rpc, const Directory& directory, store::Store& store, const UploadKey& upload,
-        store::Redundancy expected)
+        store::Redundancy expected, const std::optional<SharedCut>& cut)
       : rpc_(rpc),
         directory_(directory),
         store_(store),
         upload_(upload),
         expected_(expected),
+        cut_(cut),
         digests_(upload.parts.count()) {}
 
   // Returns how many parts the workers were still assembling by themselves. If none, the pieces that are left
@@ -85,13 +74,14 @@ class Round {
 
   // Returns how many parts it did not get to.
   Index examine_parts(Instant deadline) {
-    stored_ = stored_versions(store_, upload_.bucket(), upload_.parts, expected_);
+    take_inventory();
+    if (const Index unsettled = compare_forms(deadline); unsettled > 0) return unexamined_ = unsettled;
     std::vector<Index> doubtful;
     for (Index part = 0; part < upload_.parts.count(); ++part) {
       if (holders_.contains(part) || stored_[part].size() > 1) {
         doubtful.push_back(part);
       } else if (stored_[part].empty()) {
-        note_whole(gaps_, part);
+        if (!is_covered(part)) note_whole(gaps_, part);
       } else {
         digests_[part] = matrix::raw_digest_of(stored_[part].front().id.digest);
       }
@@ -112,12 +102,11 @@ class Round {
     if (restored_ && restore_lost_pieces() > 0) return true;  // reading has shown damage
     if (has_stripes_ && pieces_have_come()) return true;
     // With most workers away the parts may well be there, and a sender that has exited cannot repeat them.
-    std::vector<std::vector<store::Holding>> stored;
-    side_by_side([&] { store_.quorum_inventory(upload_.bucket(), {}).value(); },
-                 [&] { stored = stored_versions(store_, upload_.bucket(), upload_.parts, expected_); });
+    Round later(rpc_, directory_, store_, upload_, expected_, cut_);
+    side_by_side([&] { store_.quorum_inventory(upload_.bucket(), {}).value(); }, [&] { later.take_inventory(); });
     store_.check_enough_live().value();
     return std::ranges::any_of(gaps_.parts,
-                               [&](Index part) { return stored[part].size() > stored_[part].size(); });
+                               [&](Index part) { return later.stored_[part].size() > stored_[part].size() || later.is_covered(part) > is_covered(part); });
   }
 
   void refuse_if_faulty() {
@@ -136,12 +125,46 @@ class Round {
                         gaps_.part_numbers(), describe(gaps_.regions), more));
   }
 
-  const std::vector<Digest>& digests() const { return digests_; }
+  // Once no fault has been found. Returns how many strips another look must see.
+  Index code_the_rest(Instant deadline) const { return slabs_ ? slabs_->code_the_rest(stored_, deadline) : 0; }
+
+  Completion completion() const {
+    return slabs_ ? Completion{0, slabs_->digests(), slabs_->coding()} : Completion{0, digests_};
+  }
 
  private:
+  // One block for each part and content.
+  void take_inventory() {
+    const auto holdings = matrix::one_form_of_each(store_.inventory(upload_.bucket(), expected_).value());
+    stored_.assign(upload_.parts.count(), {});
+    for (const store::Holding& holding : holdings) {
+      const bool is_the_cut = cut_ && holding.id.digest == cut_->coding.cut_sha256();
+      if (!is_the_cut && matrix::StoredLayout(upload_.parts).part_in(holding))
+        stored_[holding.id.index].push_back(holding);
+    }
+    if (cut_) slabs_.emplace(rpc_, live_workers(directory_), directory_, upload_, *cut_, holdings);
+    if (slabs_ && !slabs_->is_coded()) slabs_.reset();
+  }
+
+  bool is_covered(Index part) const { return slabs_ && slabs_->covers(part); }
+
+  // Returns zero once the slabs' own version is stored of each part that has come raw as well.
+  Index compare_forms(Instant deadline) {
+    if (!slabs_) return 0;
+    for (const auto& [first, end] : slabs_->contradicted_parts()) {
+      for (Index part = first; part < end; ++part) note_whole(conflicts_, part);
+    }
+    if (!conflicts_.parts.empty()) refuse_if_faulty();
+    std::vector<Index> in_both;
+    for (Index part = 0; part < upload_.parts.count(); ++part) {
+      if ((holders_.contains(part) || !stored_[part].empty()) && is_covered(part)) in_both.push_back(part);
+    }
+    return slabs_->decode_parts(in_both, stored_, deadline);
+  }
+
   // As when repair has restored a stripe since the first look.
   bool pieces_have_come() {
-    Round later(rpc_, directory_, store_, upload_, expected_);
+    Round later(rpc_, directory_, store_, upload_, expected_, cut_);
     later.find_leftovers();
     return std::ranges::any_of(gaps_.parts,
                                [&](Index part) { return later.holders_[part] != holders_[part]; });
@@ -198,7 +221,7 @@ class Round {
     pb::PartsMissing message;
     message.set_upload(upload_.name());
     for (Index part = 0; part < upload_.parts.count(); ++part) {
-      if (digests_[part].empty()) message.add_parts(part);
+      if (digests_[part].empty() && !is_covered(part)) message.add_parts(part);
     }
     for (const Member& worker : live_workers(directory_))
       rpc_.tell(worker.address, message, {}, Priority::urgent);
@@ -209,6 +232,8 @@ class Round {
   store::Store& store_;
   const UploadKey& upload_;
   const store::Redundancy expected_;
+  const std::optional<SharedCut>& cut_;
+  std::optional<StripCensus> slabs_;  // if the matrix is coded
   std::map<Index, std::multimap<Index, std::string>> holders_;  // of each part, by how much they have of it
   std::vector<std::vector<store::Holding>> stored_;
   std::vector<Digest> digests_;
@@ -221,10 +246,10 @@ class Round {
 }  // namespace
 
 Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& job,
-                           const UploadKey& upload, Instant deadline) {
+                           const UploadKey& upload, Instant deadline, const std::optional<SharedCut>& cut) {
   for (;;) {
     Round round(rpc, directory, store, upload,
-                job.rereadable() ? store::Redundancy::two_copies : store::Redundancy::full);
+                job.rereadable() ? store::Redundancy::two_copies : store::Redundancy::full, cut);
     Index parts_left = job.sent_in_pieces() ? round.find_leftovers() : 0;
     if (parts_left == 0) parts_left = round.restore_lost_pieces();
     if (parts_left == 0) {
@@ -232,7 +257,8 @@ Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& s
       if (round.gaps_are_out_of_date()) continue;
       round.refuse_if_faulty();
     }
-    if (parts_left == 0) return {0, round.digests()};
+    if (parts_left == 0) parts_left = round.code_the_rest(deadline);
+    if (parts_left == 0) return round.completion();
     if (now() > deadline) return {parts_left};
   }
 }

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "node/pieces/assembler.hpp"
+#include "node/pieces/strip_census.hpp"
 
 // Asking all workers how far the matrix of an upload has got. Calls wait in a fiber, and throw Failure.
 namespace farsolve::node {
@@ -11,13 +11,15 @@ namespace farsolve::node {
 struct Completion {
   Index parts_left = 0;              // about so many are still being assembled
   std::vector<Digest> digests = {};  // of all parts, once none is left
+  std::optional<pb::Coding> coding = {};  // if those are slabs
 };
 
 // Has the parts assembled whose pieces lie on several workers, and checks that all which was sent makes one
 // matrix. Fails with invalid for a gap and with conflict for an overlap that differs, naming the rows and
-// columns. After the deadline it begins nothing more.
+// columns. After the deadline it begins nothing more. With a `cut`, its slabs count too.
 Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& job,
-                           const UploadKey& upload, Instant deadline = Instant::max());
+                           const UploadKey& upload, Instant deadline = Instant::max(),
+ const std::optional<SharedCut>& cut = {});
 
 struct Arrivals {
   double raw_fraction = 0;                 // of the matrix
