@@ -7,6 +7,7 @@
 #include "client/rows/generated_rows.hpp"
 #include "client/rows/parallel.hpp"
 #include "client/upload/allowance.hpp"
+#include "client/upload/lines.hpp"
 #include "client/upload/slab_maker.hpp"
 #include "codec/strips/choice.hpp"
 
@@ -57,14 +58,15 @@ void measure(const Options& options) {
   Lap::next().print(fmt::format("the trial: {:.1f} bits, for {:.2f} CPU-s per GB", 64 * trial.plain_bytes,
                                 1e9 * trial.extra_cpu_s));
   if (lines.are_columns()) std::swap(ordering.rows, ordering.cols);
-  SlabMaker maker(lines, {"key", a->dtype(), std::move(ordering)}, "job");
+  SlabMaker maker({"key", a->dtype(), std::move(ordering)}, "job", lines.are_columns());
   std::atomic<Bytes> raw = 0, coded = 0;
   const auto count = [&](Index slab, Buffer bytes) {
     coded += bytes.size();
     if (double(raw += maker.cut().raw_size(slab)) > 1e9 * options.gb) throw Enough();
   };
   try {
-    maker.run({std::vector<bool>(maker.cut().slabs(), true),
+    maker.run(lines.source(),
+              {std::vector<bool>(maker.cut().slabs(), true),
                [&](Index) { return options.polished ? codec::Effort::polished : codec::Effort::plain; },
                count, memory_for_coding(upload_memory(a->rows() * a->numbers_per_row() * kNumberBytes))});
   } catch (const Enough&) {

@@ -153,12 +153,17 @@ void OpenJob::fill(const Fill& fill) {
   // Only this handle's commit can ask the callback again, and that cannot ask other processes for the rest.
   const bool others_may_commit = (std::lock_guard(mutex_), is_issued_run(submission_.run));
   if (!stays_ && (others_may_commit || fill.rows < n || fill.cols < n)) blocks().declare_not_rereadable();
-  note_failure_in(broken_off_, [&] { compute_and_put(fill, fill.first_row, fill.first_row + fill.rows); });
+  note_failure_in(broken_off_, [&] {
+    const Index end_row = fill.first_row + fill.rows;
+    if (stays_ || fill.cols < n) return compute_and_put(fill, fill.first_row, end_row);
+    client::RowRun run(blocks(), fill.first_row, end_row);
+    compute_and_put(fill, fill.first_row, end_row, &run);
+  });
   const std::lock_guard lock(mutex_);
   fills_.push_back(fill);
 }
 
-void OpenJob::compute_and_put(const Fill& fill, Index first_row, Index end_row) {
+void OpenJob::compute_and_put(const Fill& fill, Index first_row, Index end_row, client::RowRun* run) {
   const MatrixParts& cut = blocks().cut();
   Index height = std::max<Index>(1, kFillSize / (fill.cols * entry_bytes(cut.dtype)));
   if (height > cut.rows_per_part()) height -= height % cut.rows_per_part();
@@ -177,8 +182,9 @@ void OpenJob::compute_and_put(const Fill& fill, Index first_row, Index end_row) 
                           fill.by_columns ? 1 : fill.cols,
                           fill.by_columns ? rows : 1};
     fill.compute(row, block);
-    blocks().put(StridedRange::consecutive(row, rows), StridedRange::consecutive(fill.first_col, fill.cols),
-                 block);
+    run ? run->put(block)
+        : blocks().put(StridedRange::consecutive(row, rows),
+                       StridedRange::consecutive(fill.first_col, fill.cols), block);
   }
 }
 
@@ -236,6 +242,7 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     submission_.fp64_only = value == "fp64";
   } else if (option == "coding") {
     submission_.coding = client::parse_coding(value).value();
+    if (blocks_) blocks_->set_coding(submission_.coding);
   } else if (option == "panel_width") {
     Index width = 0;
     const char* const end = value.data() + value.size();

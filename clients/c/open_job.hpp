@@ -4,8 +4,8 @@
 
 #include "client/held/held_solve.hpp"
 #include "client/rows/viewed_rows.hpp"
-#include "client/upload/block_upload.hpp"
 #include "client/upload/model_file.hpp"
+#include "client/upload/row_run.hpp"
 #include "clients/c/leases.hpp"
 
 namespace farsolve::c_library {
@@ -98,7 +98,7 @@ class OpenJob {
   void lease(const LeaseTerms& terms);
   client::HeldMatrix held_matrix();
   void check_place(const StridedRange& rows, const StridedRange& columns);
-  void compute_and_put(const Fill& fill, Index first_row, Index end_row);
+  void compute_and_put(const Fill& fill, Index first_row, Index end_row, client::RowRun* run = nullptr);
   void fill_again();
   void try_to_commit(const std::optional<Numbers>& b, const client::RowSource* a = nullptr);
   void check_meant(const Json& ended);

@@ -16,6 +16,7 @@
 #include "client/sweep/sweep.hpp"
 #include "client/upload/model_file.hpp"
 #include "client/upload/piped_upload.hpp"
+#include "codec/slabs/cut.hpp"
 #include "core/api/parts.hpp"
 #include "core/api/run.hpp"
 
@@ -168,8 +169,16 @@ void choose_generated_rows(const Invocation& invocation, const Options& options,
     upload.wanted = [via = invocation.via](Index, const client::Endpoint& home) { return home.name == via; };
     upload.by_homes = true;
   } else {
-    upload.wanted = [share = Share::parse(options.share).value()](Index part, const client::Endpoint&) {
-      return part % share.count == share.index;
+    // Only whole strips can be coded. Every sender of the run must deal alike, whatever its own coding.
+    constexpr Index kFewestStripsOfEach = 8;
+    const Share share = Share::parse(options.share).value();
+    const MatrixParts parts{options.n, upload.rows->dtype()};
+    const Index height = codec::rows_in_strip_of_parts(parts.n, parts.dtype);
+    const bool by_strips = parts.n * parts.row_size() >= client::kLeastCoded &&
+                           parts.n / height / kFewestStripsOfEach >= share.count;
+    upload.wanted = [share, together = by_strips ? height / parts.rows_per_part() : 1](
+                        Index part, const client::Endpoint&) {
+      return part / together % share.count == share.index;
     };
   }
 }
@@ -185,8 +194,13 @@ void upload_from_pipe(Invocation& invocation, const Options& options, const clie
     misuse("a pipe takes --first-row, and not --share, --only-missing or --stay");
   const auto counts = [&] {
     ProgressBar bar;
-    const client::PipedUpload upload{*options.id,       pipe,         options.n,
-                                     options.first_row, options.user, options.run.value_or("")};
+    const client::PipedUpload upload{*options.id,
+                                     pipe,
+                                     options.n,
+                                     options.first_row,
+                                     options.user,
+                                     options.run.value_or(""),
+                                     client::parse_coding(options.coding).value()};
     return client::upload_piped_rows(*connect(invocation), upload, show_upload_on(bar)).value();
   }();
   report_upload(invocation, *options.id, counts);
@@ -204,7 +218,8 @@ void upload(Invocation& invocation, const Options& options) {
                            .only_missing = options.only_missing,
                            .user = options.user,
                            .run = options.run.value_or(""),
-                           .origin = origin_of(options)};
+                           .origin = origin_of(options),
+                           .coding = client::parse_coding(options.coding).value()};
   std::unique_ptr<RowSource> file;
   std::optional<client::GeneratedRows> generated;
   if (options.example.empty()) {
@@ -313,6 +328,7 @@ void add_upload_options(CLI::App& command, Options& options) {
       ->check(CLI::Range(Index(0), kMaxOrder))
       ->excludes(share, example);
   add_user_option(command, options);
+  add_coding_option(command, options);
   // Gains: even a share of under 1/32 that has not been begun sends only the gaps. Off, since each such
   // sender then asks every worker (journal/1645). Turn it on to fill gaps with other shares than before.
   command.add_flag("--only-missing", options.only_missing,

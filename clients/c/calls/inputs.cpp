@@ -67,6 +67,19 @@ class CallersRows final : public RowSource {
 
   void read(Index first_row, std::span<double> out) const override { ask(first_row, out, false); }
 
+  bool likes_many_rows() const override { return input_.value("takes_lists", false); }
+
+  void read_each(std::span<const Index> rows, std::span<double> out) const override {
+    if (!likes_many_rows()) return RowSource::read_each(rows, out);
+    call_.ask_to_read({{"input", name_},
+                       {"listed", std::vector<Index>(rows.begin(), rows.end())},
+                       {"first_row", 0},
+                       {"rows", rows.size()},
+                       {"cols", cols()},
+                       {"address", reinterpret_cast<std::uintptr_t>(out.data())},
+                       {"afresh", false}});
+  }
+
   void show(client::RowRange range, const client::BlockVisitor& visit) const override {
     const Index count = range.end - range.first;
     const Buffer rows = Buffer::allocate(count * numbers_per_row() * kNumberBytes);

@@ -12,7 +12,8 @@ namespace farsolve::c_library {
 //                                      in RowSource. Those that are `computed` are not read again to check
 //                                      them
 // The last two travel as `dtype`, and also say whether they are `float32`. The last may have another
-// `rounding`, and `cheap_rows`. A share of rows has `columns`. Throws Failure.
+// `rounding`, and `cheap_rows`. If it `takes_lists`, a read may have its rows `listed`. A share of rows has
+// `columns`. Throws Failure.
 std::unique_ptr<client::RowSource> open_input(Call& call, const Json& request, const std::string& name,
                                               client::Wanted wanted, Index columns = 0);
 

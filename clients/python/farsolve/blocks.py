@@ -38,24 +38,35 @@ class Computed(Source):
 
     def __init__(self, matrix: Blocks, rows: range) -> None:
         self._matrix, self._rows = matrix, rows
-        self._describe("A", matrix.dtype, (len(rows), matrix.n))
+        self._describe("A", matrix.dtype, (len(rows), matrix.n), cheap_rows=True, takes_lists=True)
         self._top: Array | None = None  # the library names an upload after it, before it reads the parts
 
     def blocks(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
-        wanted = self._rows[first_row:first_row + rows]
-        if first_row == 0 and (rows == 1 or self._top is not None):
-            if self._top is None:
-                self._top = self._compute(wanted).copy()  # f may use its memory again
-            yield self._top
-            wanted = wanted[1:]
-        height = max(1, SLAB_BYTES // (cols * self.dtype.itemsize))
-        for first in range(0, len(wanted), height):
-            yield self._compute(wanted[first:first + height])
+        return self.listed_blocks(list(range(first_row, first_row + rows)))
 
-    def _compute(self, rows: range) -> Array:
+    def listed_blocks(self, rows: list[int]) -> Iterator[Array]:
+        wanted = np.array(rows) + self._rows.start
+        if rows == [0] and self._top is None:
+            self._top = self._compute(wanted).copy()  # f may use its memory again
+        if self._top is not None and 0 in rows:
+            place = rows.index(0)
+            yield from self._in_slabs(wanted[:place])
+            yield self._top
+            wanted = wanted[place + 1:]
+        yield from self._in_slabs(wanted)
+
+    def _in_slabs(self, rows: Array) -> Iterator[Array]:
+        # None is square, so that the transpose of a block has the wrong shape.
+        n = self._matrix.n
+        height = max(1, min(SLAB_BYTES // (n * self.dtype.itemsize), -(-n // 2)))
+        for first in range(0, len(rows), height):
+            yield self._compute(rows[first:first + height])
+
+    def _compute(self, rows: Array) -> Array:
         n, stated = self._matrix.n, self._matrix.dtype
-        name = f"f's block of rows {rows[0]} to {rows[-1]}"
-        block = as_array(self._matrix.f(np.arange(rows.start, rows.stop), np.arange(n)), name)
+        are_consecutive = (np.diff(rows) == 1).all()
+        name = f"f's block of rows {rows[0]}{' to ' if are_consecutive else ', ..., '}{rows[-1]}"
+        block = as_array(self._matrix.f(rows.copy(), np.arange(n)), name)
         if block.shape != (len(rows), n):
             raise InvalidInput(f"{name} has the shape {block.shape}, and must have {(len(rows), n)}: "
                                "a row for each of `rows`, and a column for each of `cols`")

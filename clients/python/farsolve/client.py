@@ -163,7 +163,7 @@ class Client:
     # the call then returns only after a commit made elsewhere. Turn it on for a large matrix, at all its
     # senders or none, if they can run beside the commit (journal/0513).
     def upload(self, a_rows: Matrix, *, id: str, n: int, rows: range | slice, stay: bool = False,
-               run: str | None = None, timeout: float | None = None) -> None:
+               run: str | None = None, coding: Coding = "auto", timeout: float | None = None) -> None:
         """Uploads consecutive `rows` of an n x n matrix. Once all have been, one machine commits.
 
         A commit takes only the rows of its own `run`, which one process gets from begin() and passes
@@ -189,7 +189,8 @@ class Client:
             self._own_runs.pop(id, None)
         with ExitStack() as open_files, concerning(id, "It is safe to repeat the call."):
             self._session.call("upload", id=id, n=int(n), first_row=rows.start, rows=len(rows), run=run or "",
-                               stay=bool(stay), progress=self._session.progress, deadline=deadline,
+                               stay=bool(stay), coding=coding, progress=self._session.progress,
+                               deadline=deadline,
                                sources={"A": open_matrix(a_rows, open_files, (len(rows), n), rows.start)})
         owed.difference_update(rows)
 

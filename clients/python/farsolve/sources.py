@@ -28,10 +28,12 @@ class Source:
     failed = False  # to give some rows
     is_computed = False  # it lies nowhere, so no second reading need show that it held still
 
-    def serve(self, first_row: int, rows: int, cols: int, address: int, afresh: bool) -> None:
+    def serve(self, first_row: int, rows: int, cols: int, address: int, afresh: bool,
+              listed: list[int] | None = None) -> None:
         # The library's memory is never made an array, which a traceback could keep for too long.
         self.failed = True
-        for block in (self._read_afresh if afresh else self.blocks)(first_row, rows, cols):
+        read = self._read_afresh if afresh else self.blocks
+        for block in self.listed_blocks(listed) if listed else read(first_row, rows, cols):
             entries = np.ascontiguousarray(block, self.dtype)
             rows -= len(entries)
             assert rows >= 0 and entries.size == len(entries) * cols
@@ -43,6 +45,10 @@ class Source:
 
     def blocks(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
         """Just those rows, in blocks of any layout and dtype."""
+        raise NotImplementedError
+
+    def listed_blocks(self, rows: list[int]) -> Iterator[Array]:
+        """The same for any rows, if it says that it takes lists."""
         raise NotImplementedError
 
     def _read_afresh(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:

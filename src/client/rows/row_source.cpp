@@ -9,6 +9,8 @@
 namespace farsolve::client {
 namespace {
 
+constexpr Bytes kSampledAtOnce = 16 * kMiB;
+
 Index end_row_of(const RowSource& source, const RowsTo& target) {
   return target.first_row + std::ssize(target.out) / source.numbers_per_row();
 }
@@ -37,14 +39,25 @@ void RowSource::show(RowRange range, const BlockVisitor& visit) const {
   });
 }
 
+void RowSource::read_each(std::span<const Index> rows, std::span<double> out) const {
+  for (Index k = 0; k < std::ssize(rows); ++k)
+    read(rows[k], out.subspan(k * numbers_per_row(), numbers_per_row()));
+}
+
 void RowSource::sample(std::span<const Index> rows, std::span<const Index> cols,
                        std::span<double> out) const {
   const Index width = numbers_per_entry(dtype());
-  const Buffer whole = Buffer::allocate(numbers_per_row() * kNumberBytes);
+  const Bytes row_size = numbers_per_row() * kNumberBytes;
+  const Index together = likes_many_rows() ? std::max<Index>(1, kSampledAtOnce / row_size) : 1;
   double* next = out.data();
-  for (const Index i : rows) {
-    read(i, whole.as<double>());
-    for (const Index j : cols) next = std::copy_n(&whole.as<double>()[j * width], width, next);
+  for (Index count; !rows.empty(); rows = rows.subspan(count)) {
+    count = std::min(together, std::ssize(rows));
+    const Buffer whole = Buffer::allocate(count * row_size);
+    read_each(rows.first(count), whole.as<double>());
+    for (Index i = 0; i < count; ++i) {
+      for (const Index j : cols)
+        next = std::copy_n(&whole.as<double>()[i * numbers_per_row() + j * width], width, next);
+    }
   }
 }
 

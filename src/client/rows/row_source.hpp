@@ -49,6 +49,10 @@ class RowSource {
   // Fills `out` with whole rows from `first_row` on, row after row, or throws a Failure. Any number of
   // threads may call it at once; it is fastest when they move through the rows together.
   virtual void read(Index first_row, std::span<double> out) const = 0;
+  // The same for any rows, if they come in any order.
+  virtual void read_each(std::span<const Index> rows, std::span<double> out) const;
+  // Whether that costs less than reading them one by one.
+  virtual bool likes_many_rows() const { return false; }
   // A read may fetch so many rows, and keep them for the next. To show fewer costs as much as those.
   virtual Index rows_at_once() const { return 1; }
   // Whether it lies so, and show() can fetch any rows. The more at a time, the cheaper each is.

@@ -117,6 +117,18 @@ void SteadyRows::read(Index first_row, std::span<double> out) const {
   next_row_ += std::ssize(out) / numbers_per_row();
 }
 
+// Only rows that are computed have no watch, whose turn would have to come before or after each reading.
+void SteadyRows::read_each(std::span<const Index> rows, std::span<double> out) const {
+  if (!is_computed_) return RowSource::read_each(rows, out);
+  rows_->read_each(rows, out);
+  for (double* next = out.data(); const Index row : rows) {
+    compare({row, row + 1}, Reader::fresh, [&](Checksums& sums) {
+      add_to_checksums({std::exchange(next, next + numbers_per_row()), dtype(), 1, cols(), cols(), 1}, 0,
+                       sums);
+    });
+  }
+}
+
 std::unique_ptr<RowSource> SteadyRows::transposed() const {
   std::unique_ptr<RowSource> columns = rows_->transposed();
   if (!columns) return nullptr;

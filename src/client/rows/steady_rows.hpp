@@ -37,6 +37,8 @@ class SteadyRows final : public RowSource {
   Index rows_at_once() const override { return rows_->rows_at_once(); }
   bool lies_by_columns() const override { return rows_->lies_by_columns(); }
   void read(Index first_row, std::span<double> out) const override;
+  void read_each(std::span<const Index> rows, std::span<double> out) const override;
+  bool likes_many_rows() const override { return rows_->likes_many_rows(); }
   bool has_cheap_rows() const override { return rows_->has_cheap_rows(); }
   // It has checksums and watches of its own, so its reader asks it whether it is unchanged.
   std::unique_ptr<RowSource> transposed() const override;

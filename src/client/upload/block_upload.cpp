@@ -132,6 +132,7 @@ void BlockUpload::name_run(const std::string& run) {
   const std::lock_guard lock(taking_);
   if (shape_.at("run") == run) return;
   if (joined_) throw Failure(error(Code::invalid, "the run must be set before the first block"));
+  strips_.reset();
   shape_["run"] = is_issued_run(run) ? run : kPrivateRunMark + unique_name();
 }
 
@@ -178,6 +179,49 @@ void BlockUpload::put(const StridedRange& rows, const StridedRange& columns, con
     const std::lock_guard lock(taking_);
     take(piece, entries);
   }
+}
+
+Buffer BlockUpload::room_for_strip(Index strip, Index strips) {
+  const std::lock_guard lock(taking_);
+  if (has_lost_strips_ || strips_taken_.contains(strip)) return {};
+  if (!strips_) {
+    Json shape = shape_;
+    shape["rereadable"] = rereadable_.load();
+    strips_.emplace(cluster_, id_, shape, coding_, observer_.on_waiting, [this](Bytes more) {
+      const std::lock_guard held(sending_);
+      observer_.on_progress(done_ += more, cut_.n * cut_.row_size());
+    });
+  }
+  const auto [first, end] = rows_of_strip(cut_, strip);
+  const Bytes size = (end - first) * cut_.row_size();
+  const Index most_held = std::max<Index>(2, upload_memory(cut_.n * cut_.row_size()) / size);
+  if (strips_held_.use_count() > most_held || !strips_->may_take(strips)) return {};
+  join();
+  const Buffer room = Buffer::allocate(size);
+  return {std::shared_ptr<std::byte>(room.data(), [room, share = strips_held_](std::byte*) {}), size};
+}
+
+bool BlockUpload::put_strip(Index strip, const Buffer& rows) {
+  const std::lock_guard lock(taking_);
+  bool is_taken = false;
+  despite_lost_strips([&] {
+    if (strips_taken_.contains(strip) || !strips_->settle(
+                                             strip, [&] { return rows; }, nullptr, false))
+      return;
+    rereadable_ = false;
+    begin_taking();
+    strips_taken_.insert(strip);
+    strips_->slabs().hand_over(strip, rows), is_taken = true;
+  });
+  return is_taken;
+}
+
+// If the upload has expired or was aborted, its cut and all its slabs are gone. The commit names the gaps.
+void BlockUpload::despite_lost_strips(const std::function<void()>& step) {
+  const Status outcome = strips_ ? capture(step) : Status();
+  if (outcome || !is_unknown(outcome.error())) return outcome.value();
+  strips_.reset(), has_lost_strips_ = true;
+  open_again();
 }
 
 void BlockUpload::begin_taking() {
@@ -406,6 +450,7 @@ void BlockUpload::send_everything() {
     }
   }
   queue_.drain();
+  despite_lost_strips([&] { strips_->is_coding() ? strips_->slabs().drain() : void(); });
   // What is put from now on may be put again because the cluster has lost some of it.
   uploader_.resume();
   knows_what_is_stored_ = false;
@@ -421,22 +466,32 @@ void BlockUpload::finish() {
   send_everything();
   Json job;
   despite_expiry([&] { job = uploader_.finish(); });
-  const bool fills_gaps = job.at("takes_parts") == true && !uploader_.closed();
+  const bool fills_gaps = job.at("takes_parts") == true && !is_closed();
   if (!is_committed(job)) {
     // Its id has come free since it refused some blocks, which a commit names as gaps.
     if (uploader_.closed()) open_again(), uploader_.reopen();
   } else if (uploader_.went_into(job) || recognised_input_ == job.at("input_sha256")) {
     // There is nothing to compare.
+  } else if (has_all_in_strips()) {
+    compare(job);
   } else if (uploader_.is_whole_matrix(digests_)) {
     if (fills_gaps) uploader_.await_assembly();
     hold_to(job);
   } else if (!fills_gaps) {
-    const Status compared = capture([&] { uploader_.compare(job, digests_); });
-    if (uploader_.closed() && (compared || compared.error().code == Code::conflict))
+    const Status compared = capture([&] { compare(job); });
+    if (is_closed() && (compared || compared.error().code == Code::conflict))
       throw Failure(takes_no_more(id_));
     compared.value();
   }
   is_flushed_ = true;
+}
+
+bool BlockUpload::is_closed() const { return uploader_.closed() || (strips_ && strips_->is_closed()); }
+
+void BlockUpload::compare(const Json& committed) {
+  uploader_.compare(committed, digests_);
+  if (has_all_in_strips() && committed.at("fingerprint") == strips_->slabs().maker()->fingerprint()) return;
+  if (strips_) strips_->compare(committed);
 }
 
 // For a sender of the whole matrix. The fingerprints tell at once, unless some entries were put twice.
@@ -469,15 +524,27 @@ void BlockUpload::prepare(Submission& submission) {
   submission.own_shape = cut_;
   submission.own_parts = recognised_parts_.empty() ? digests_ : recognised_parts_;
   if (uploader_.is_whole_matrix(digests_)) submission.own_fingerprint = fingerprint_.hex();
+  if (has_all_in_strips()) {
+    submission.own_slabs = strips_->slabs().describe();
+    submission.own_fingerprint = submission.own_slabs.at("fingerprint");
+  }
+}
+
+UploadCounts BlockUpload::counts() const {
+  const UploadCounts coded = strips_ ? strips_->counts() : UploadCounts();
+  return {offered_ + coded.parts, uploader_.sent() + coded.sent};
 }
 
 void BlockUpload::check_taken() const {
-  if (uploader_.closed()) throw Failure(takes_no_more(id_));
+  if (is_closed()) throw Failure(takes_no_more(id_));
+  if (has_lost_strips_)
+    throw Failure(error(Code::unavailable, "the upload of job {} is lost; upload its rows again", id_));
 }
 
 void BlockUpload::abort() {
   const std::lock_guard lock(taking_);
-  if (offered_ == 0) return;
+  if (offered_ == 0 && strips_taken_.empty()) return;
+  strips_.reset(), has_lost_strips_ = true;
   queue_.drain();  // or some would reach the run's next upload
   uploader_.abort();
 }
@@ -490,6 +557,7 @@ void BlockUpload::confirm() {
   send_everything();
   refuse_two_contents();
   const Json job = uploader_.finish();
+  if (!strips_taken_.empty() && !uploader_.went_into(job)) return compare(job);
   if (job.at("fingerprint") != fingerprint_.hex()) uploader_.confirm(job, digests_);
 }
 
@@ -500,6 +568,7 @@ std::vector<bool> BlockUpload::stored_parts() {
   knows_what_is_stored_ = true;
   std::vector<bool> stored;
   for (Index index = 0; index < cut_.count(); ++index) stored.push_back(uploader_.holds_any(index));
+  despite_lost_strips([&] { strips_->mark_stored(stored); });
   return stored;
 }
 

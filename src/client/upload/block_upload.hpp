@@ -5,7 +5,7 @@
 #include "client/rows/array_view.hpp"
 #include "client/upload/held_parts.hpp"
 #include "client/upload/send_queue.hpp"
-#include "client/upload/uploader.hpp"
+#include "client/upload/strip_upload.hpp"
 
 namespace farsolve::client {
 
@@ -32,6 +32,11 @@ class BlockUpload {
   // Copies the block, which is these rows and columns of A. If an entry is not finite, none is taken. Of
   // a block that is much larger than the memory for sending, the whole parts are stored before it returns.
   void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
+  // For RowRun. The first is empty unless that strip, with so many from it on, may be coded, and the second
+  // false if it is not after all. A sender that codes does not read its rows again before the commit.
+  void set_coding(Coding coding) { coding_ = coding; }
+  Buffer room_for_strip(Index strip, Index strips);
+  bool put_strip(Index strip, const Buffer& rows);
   // Returns once the cluster has all that was put. If the job has been committed without that, it fails with
   // conflict, unless this is the whole of the job's matrix.
   void flush();
@@ -49,7 +54,7 @@ class BlockUpload {
   // Flushes, and tells a commit from here which matrix it means.
   void prepare(Submission& submission);
 
-  UploadCounts counts() const { return {offered_, uploader_.sent()}; }
+  UploadCounts counts() const;
 
  private:
   struct Unzeroed : std::pmr::polymorphic_allocator<double> {
@@ -99,6 +104,10 @@ class BlockUpload {
   void send_some_drafts(Home& home);
   void enqueue(Bytes size, Bytes of_matrix, std::function<void()> send, Seconds delay = {});
   void send_everything();
+  void despite_lost_strips(const std::function<void()>& step);
+  bool is_closed() const;
+  bool has_all_in_strips() const { return strips_ && strips_->is_whole_matrix(); }
+  void compare(const Json& committed);
   void join();
   void refuse_two_contents() const;
   void finish();
@@ -132,7 +141,13 @@ class BlockUpload {
   Fingerprint fingerprint_;
   bool has_replaced_a_part_ = false;
   Bytes done_ = 0;
-  SendQueue queue_;  // last, since its threads use all the rest
+  std::atomic<Coding> coding_ = Coding::automatic;
+  std::set<Index> strips_taken_;
+  const std::shared_ptr<void> strips_held_ = std::make_shared<char>();  // each buffer has a share in it
+  bool has_lost_strips_ = false;
+  // Last, since their threads use all the rest.
+  std::optional<StripUpload> strips_;
+  SendQueue queue_;
 };
 
 }  // namespace farsolve::client

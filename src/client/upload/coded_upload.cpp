@@ -1,32 +1,12 @@
 #include "client/upload/coded_upload.hpp"
 
+#include <numeric>
+
 #include "client/rows/array_view.hpp"
-#include "client/rows/parallel.hpp"
-#include "client/upload/send_queue.hpp"
-#include "client/upload/soonest.hpp"
-#include "codec/strips/choice.hpp"
 #include "core/api/job_id.hpp"
-#include "core/headroom.hpp"
-#include "core/memory_limit.hpp"
-#include "core/probe.hpp"
 
 namespace farsolve::client {
 namespace {
-
-using codec::Effort;
-
-constexpr Seconds kTimeToProbe{0.4};
-constexpr int kMostTriesOfCuts = 4;
-// After so many refusals, no more is coded.
-constexpr Index kMostRefused = 8;
-
-void on_all_cores(Index count, const std::function<void(Index)>& body) {
-  in_parallel(count, reader_count(), body);
-}
-
-Bytes raw_size_of(const Lines& lines) {
-  return lines.rows() * lines.source().numbers_per_row() * kNumberBytes;
-}
 
 // Lines as a sender with another layout would see them.
 class SeenAs final : public codec::Entries {
@@ -53,175 +33,87 @@ class SeenAs final : public codec::Entries {
 
 }  // namespace
 
-// The slabs on their way. Each strip's go to one worker, so several strips must travel at once.
-class CodedUpload::Outbox {
- public:
-  Outbox(CodedUpload& upload, Bytes memory)
-      : upload_(upload), cut_(upload.maker_->cut()), memory_(memory), states_(cut_.slabs()), queue_(memory) {}
-
-  // Returns false if there is nothing left to do.
-  bool begin_pass(std::vector<bool>& to_code) {
-    bool is_any_due = false;
-    to_code.assign(cut_.slabs(), false);
-    for (Index slab = 0; slab < cut_.slabs(); ++slab) {
-      if (states_[slab] == State::done) continue;
-      to_code[slab] = upload_.is_to_code(slab);
-      to_code[slab] || !upload_.maker_->sum_of(slab) ? void(is_any_due = true) : note_done(slab, 0);
-    }
-    return is_any_due;
-  }
-
-  Effort effort_for(Index slab) {
-    if (states_[slab] == State::refused || refused_ >= kMostRefused ||
-        upload_.submission_.coding == Coding::raw)
-      return Effort::none;
-    states_[slab] = State::coded;
-    return codec::effort_for(double(queue_.held()) / double(memory_), upload_.cheapest_);
-  }
-
-  void add(Index slab, Buffer bytes) {
-    Uploader& uploader = upload_.uploader_;
-    const Part part = upload_.part_of(slab);
-    if (!uploader.needed(part)) return note_done(slab, 0);
-    uploader.refuse_other_numbers(part);
-    if (bytes.empty()) return;  // the next pass codes it
-    const std::lock_guard lock(adding_);
-    queue_.await_room(bytes.size());
-    queue_.add_in_lane(uploader.home_number(cut_.strip_of(slab)), bytes.size(),
-                       [this, part, bytes] { send(part, bytes); });
-  }
-
-  void drain() { queue_.drain(); }
-
- private:
-  enum class State : char { due, coded, refused, done };
-
-  // A worker checks what it decodes. So an encoder's mistake costs only a second try, without coding.
-  void send(const Part& part, const Buffer& bytes) {
-    const Status sent = capture([&] { upload_.uploader_.send(part, {bytes}); });
-    if (sent) return note_done(part.index, bytes.size());
-    const bool is_refusal = sent.error().code == Code::corrupt || sent.error().code == Code::invalid;
-    if (!is_refusal || states_[part.index] != State::coded) sent.value();
-    states_[part.index] = State::refused, ++refused_;
-    probe("client.slab_refused");
-  }
-
-  void note_done(Index slab, Bytes sent) {
-    if (sent > 0) upload_.sizes_[slab] = sent;
-    const std::lock_guard lock(counting_);
-    states_[slab] = State::done;
-    upload_.uploader_.note_progress(done_ += cut_.raw_size(slab), raw_size_of(upload_.lines_), --left_);
-  }
-
-  CodedUpload& upload_;
-  const codec::Cut& cut_;
-  const Bytes memory_;
-  std::vector<std::atomic<State>> states_;
-  std::atomic<Index> refused_ = 0;
-  std::mutex adding_, counting_;
-  Bytes done_ = 0;  // raw
-  Index left_ = cut_.slabs();
-  SendQueue queue_;  // last, since its threads use all the rest
-};
-
 CodedUpload::CodedUpload(Failover& cluster, Uploader& uploader, const Submission& submission)
-    : cluster_(cluster), uploader_(uploader), submission_(submission), lines_(*submission.matrix) {}
+    : uploader_(uploader),
+      submission_(submission),
+      matrix_{submission.matrix->cols(), submission.matrix->dtype()},
+      lines_(*submission.matrix),
+      rows_(*submission.matrix),
+      chooser_(cluster, matrix_, submission.coding),
+      slabs_(uploader, submission.id, submission.coding) {}
 
 bool CodedUpload::settle_form() {
+  if (uploader_.closed()) return settle_closed();
   const bool has_cut = !uploader_.cut_sha256().empty();
-  // Whatever form the job has, the fingerprint tells whether these are its numbers.
-  if (uploader_.closed()) return (has_cut || uploader_.takes_slabs()) && maker_ && maker_->knows_all_sums();
-  if (has_cut && uploader_.job().at("state") != "uploading") {
-    if (lines_.source().access() != RowSource::Access::any_order) {
-      throw Failure(error(Code::conflict,
-                          "job {} has lost parts of its coded matrix, which cannot be made from rows that "
-                          "come in order; give A as an array or a file, or choose another id",
-                          submission_.id));
-    }
-  } else if (submission_.coding == Coding::raw || !lines_.source().has_cheap_rows()) {
-    return false;
-  } else if (!has_cut) {
-    if (!uploader_.takes_slabs()) return false;
-    if (!maker_ && !std::exchange(has_chosen_, true) && is_worth_trying()) choose_cut();
-    if (!maker_) return false;
-  }
-  // Another sender's cut may get there first.
-  for (int tries = 0; tries < kMostTriesOfCuts; ++tries) {
-    if (!uploader_.cut_sha256().empty() && uploader_.cut_sha256() != cut_sha256_) {
-      const Result<std::string> bytes = uploader_.fetch_cut();
-      if (bytes || bytes.error().code != Code::not_found) {
-        take_cut(bytes.value());
-      } else if (uploader_.job().at("state") != "uploading") {
-        find_lost_cut();
-      } else if (!maker_) {
-        return false;
-      }
-    }
-    if (!uploader_.put_cut(cut_bytes_, cut_sha256_, maker_->cut())) return false;
-    if (uploader_.cut_sha256() == cut_sha256_) return true;
-  }
-  throw Failure(error(Code::unavailable, "the order of the rows of job {} cannot be read", submission_.id));
+  const bool must_be_coded = has_cut && uploader_.job().at("state") != "uploading";
+  if (!must_be_coded && (submission_.coding == Coding::raw || !uploader_.takes_slabs())) return false;
+  if (!has_cut && !slabs_.maker() && !std::exchange(has_chosen_, true)) choose_cut();
+  if (!slabs_.agree_on_cut(lines_.are_columns(), [this] { find_lost_cut(); })) return false;
+  if (has_cheap_lines() || slabs_.maker()->cut().has_strips_of_parts()) return true;
+  if (!must_be_coded) return uploader_.leave_cut(), false;
+  if (rows_.access() == RowSource::Access::any_order) return true;
+  throw Failure(error(Code::conflict,
+                      "job {} has lost parts of its coded matrix, which cannot be made from rows that "
+                      "come in order; give A as an array or a file, or choose another id",
+                      submission_.id));
 }
 
-bool CodedUpload::is_worth_trying() const {
-  if (submission_.coding == Coding::coded) return true;
-  const Bytes size = raw_size_of(lines_), memory = upload_memory(size, submission_.least_memory);
-  return size >= kLeastCoded &&
-         memory + SlabMaker::most_memory(lines_, memory_for_coding(memory)) <=
-             std::min(memory_limit(), headroom()) / 2 &&
-         codec::has_like_columns(lines_, on_all_cores);
+// Whatever form the job has, the fingerprint tells whether these are its numbers. A matrix that several
+// senders have coded has none, and is told by its sum, which any cut gives.
+bool CodedUpload::settle_closed() {
+  if (!uploader_.takes_slabs()) return false;
+  if (slabs_.maker() && slabs_.maker()->knows_all_sums()) return true;
+  if (!uploader_.is_told_by_sum()) return false;
+  slabs_.take_cut(cut_of_parts(uploader_.cut_key(), codec::Order::natural(matrix_.n)), lines_.are_columns());
+  return true;
 }
 
 void CodedUpload::choose_cut() {
-  std::optional<codec::Ordering> ordering =
-      submission_.coding == Coding::coded ? codec::find_ordering(lines_, on_all_cores) : order_if_sooner();
-  if (ordering) take_cut(cut_with(own_id(submission_.id), std::move(*ordering)));
+  const Bytes memory = upload_memory(matrix_.n * matrix_.row_size(), submission_.least_memory);
+  const Bytes to_code = has_cheap_lines()
+                            ? SlabMaker::most_memory(matrix_, lines_.are_columns(), memory_for_coding(memory))
+                            : memory_for_strips(matrix_);
+  if (!chooser_.is_worth_trying(memory + to_code)) return;
+  const std::string key = own_id(submission_.id);
+  if (has_cheap_lines()) {
+    if (auto ordering = chooser_.choose(lines_))
+      slabs_.take_cut(cut_with(key, std::move(*ordering)), lines_.are_columns());
+    return;
+  }
+  Buffer numbers;
+  const codec::EntriesInMemory strip = first_strip(numbers);
+  if (auto ordering = chooser_.choose(strip, strip))
+    slabs_.take_cut(cut_of_parts(key, std::move(ordering->cols)), lines_.are_columns());
 }
 
-// The line is measured while the order is sought, which is given up if no coding could keep up with it.
-std::optional<codec::Ordering> CodedUpload::order_if_sooner() {
-  Circumstances at{raw_size_of(lines_), ceil_div(lines_.rows(), codec::kClusterSize), core_count()};
-  const std::vector<Json> workers = live_workers(cluster_);
-  for (const Json& worker : workers) {
-    at.worker_cores += worker.at("threads").get<Index>();
-    at.worker_memory += worker.at("memory_bytes").get<Bytes>();
-    at.free_disk += worker.at("disk_free_bytes").get<Bytes>();
-  }
-  if (at.has_room_for_raw()) probe_.emplace(cluster_, workers, kTimeToProbe, at.raw_size);
-  std::once_flag is_measured;
-  double line_bytes_per_s = 0;
-  const auto loses = [&](const codec::Trial& trial) {
-    if (probe_) std::call_once(is_measured, [&] { line_bytes_per_s = probe_->bytes_per_s(); });
-    return is_raw_sooner(at, line_bytes_per_s, trial);
-  };
-  struct Outrun {};
-  const codec::Threads unless_outrun = [&](Index count, const std::function<void(Index)>& body) {
-    on_all_cores(
-        count, [&](Index k) { probe_ && probe_->is_over() && loses(kBestTrial) ? throw Outrun() : body(k); });
-  };
-  try {
-    codec::Ordering ordering = codec::find_ordering(lines_, unless_outrun);
-    const codec::Trial trial = codec::try_coding(lines_, ordering.rows, ordering.cols, unless_outrun);
-    cheapest_ = trial.cheapest();
-    if (trial.is_worth_coding() && !loses(trial)) return ordering;
-  } catch (const Outrun&) {
-  }
-  return std::nullopt;
+codec::EntriesInMemory CodedUpload::first_strip(Buffer& numbers) {
+  numbers = read_strip(rows_, 0, 0);
+  rows_.put_back(0, numbers);
+  return {numbers.as<const double>(), matrix_.n, matrix_.dtype};
 }
 
 // A committed job takes only the slabs of its own cut. The same numbers give that again, if they are sampled
 // as its first sender did.
 void CodedUpload::find_lost_cut() {
+  const auto take_if_it = [&](const std::string& bytes) {
+    const bool is_it = to_hex(sha256(bytes)) == uploader_.cut_sha256();
+    if (is_it) slabs_.take_cut(bytes, lines_.are_columns());
+    return is_it;
+  };
   for (const bool is_turned : {false, true}) {
     for (const bool has_cheap_columns : {true, false}) {
+      if (rows_.access() != RowSource::Access::any_order) continue;
       if ((is_turned || has_cheap_columns) && !lines_.has_cheap_columns()) continue;
       codec::Ordering ordering =
           codec::find_ordering(SeenAs(lines_, is_turned, has_cheap_columns), on_all_cores);
       if (is_turned) std::swap(ordering.rows, ordering.cols);
-      const std::string bytes = cut_with(uploader_.cut_key(), std::move(ordering));
-      if (to_hex(sha256(bytes)) == uploader_.cut_sha256()) return take_cut(bytes);
+      if (take_if_it(cut_with(uploader_.cut_key(), std::move(ordering)))) return;
     }
   }
+  Buffer numbers;
+  if (take_if_it(
+          cut_of_parts(uploader_.cut_key(), codec::order_of_columns(first_strip(numbers), on_all_cores))))
+    return;
   throw Failure(error(Code::conflict,
                       "job {} has lost its coded matrix with the order of its rows, and this A gives another "
                       "order; give the same A as an array or a .npy file, on the kind of machine that first "
@@ -229,55 +121,32 @@ void CodedUpload::find_lost_cut() {
                       submission_.id));
 }
 
-// The ordering is that of the lines.
-std::string CodedUpload::cut_with(const std::string& key, codec::Ordering ordering) const {
-  if (lines_.are_columns()) std::swap(ordering.rows, ordering.cols);
-  return codec::Cut(key, lines_.dtype(), std::move(ordering)).encode();
+std::string CodedUpload::cut_with(const std::string& key, codec::Ordering of_lines) const {
+  if (lines_.are_columns()) std::swap(of_lines.rows, of_lines.cols);
+  return codec::Cut(key, matrix_.dtype, std::move(of_lines)).encode();
 }
 
-void CodedUpload::take_cut(const std::string& bytes) {
-  maker_.emplace(lines_, codec::Cut::decode(bytes, lines_.rows(), lines_.dtype()).value(), submission_.id);
-  cut_bytes_ = bytes, cut_sha256_ = to_hex(sha256(bytes));
-  sizes_.assign(maker_->cut().slabs(), 0);
-}
-
-Part CodedUpload::part_of(Index slab) const {
-  const std::optional<codec::Sum>& sum = maker_->sum_of(slab);
-  return {
-      .kind = "matrix", .index = slab, .dtype = lines_.dtype(), .sha256 = sum ? to_hex(sum->encode()) : ""};
-}
-
-// One that is stored is only summed at first, since it most likely has these numbers.
-bool CodedUpload::is_to_code(Index slab) const {
-  return uploader_.needed(part_of(slab)) && (maker_->sum_of(slab) || !uploader_.holds_any(slab));
+std::string CodedUpload::cut_of_parts(const std::string& key, codec::Order cols) const {
+  return codec::Cut(key, matrix_.dtype, {codec::strips_of_parts(matrix_.n, matrix_.dtype), std::move(cols)})
+      .encode();
 }
 
 Json CodedUpload::send(Bytes memory) {
-  Outbox outbox(*this, memory);
-  SlabMaker::Pass pass{{},
-                       [&](Index slab) { return outbox.effort_for(slab); },
-                       [&](Index slab, Buffer bytes) { outbox.add(slab, std::move(bytes)); },
-                       memory_for_coding(memory)};
-  while (outbox.begin_pass(pass.to_code)) maker_->run(pass), outbox.drain();
-  lines_.source().check_unchanged();
-  return describe();
-}
-
-Json CodedUpload::describe() const {
-  Json parts = Json::array();
-  Bytes sent = 0, raw = 0;
-  for (Index slab = 0; slab < maker_->cut().slabs(); ++slab) {
-    parts.push_back(part_of(slab).sha256);
-    if (sizes_[slab] > 0) sent += sizes_[slab], raw += maker_->cut().raw_size(slab);
+  const codec::Cut& cut = slabs_.maker()->cut();
+  Bytes done = 0;
+  Index left = cut.slabs();
+  const std::shared_ptr<void> on_exit(nullptr, [this](void*) { slabs_.end(); });
+  slabs_.begin(memory, chooser_.cheapest(), [&](Index slab, bool) {
+    uploader_.note_progress(done += cut.raw_size(slab), matrix_.n * matrix_.row_size(), --left);
+  });
+  if (has_cheap_lines() || !cut.has_strips_of_parts()) {
+    slabs_.send(lines_.source());
+  } else {
+    std::vector<Index> strips(cut.strips());
+    std::iota(strips.begin(), strips.end(), 0);
+    slabs_.send(rows_, 0, strips);
   }
-  // What an earlier sender has stored is taken to be as small.
-  if (sent > 0) sent += Bytes(double(sent) / double(raw) * double(raw_size_of(lines_) - raw));
-  parts.push_back(cut_sha256_);
-  return {{"matrix_parts", std::move(parts)},
-          {"cut_sha256", cut_sha256_},
-          {"matrix_sum", to_hex(maker_->sum_of_lines().encode())},
-          {"fingerprint", maker_->fingerprint()},
-          {"sent_bytes", sent}};
+  return slabs_.describe();
 }
 
 }  // namespace farsolve::client

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "core/error.hpp"
+#include "core/units.hpp"
 
 namespace farsolve::client {
 
@@ -10,8 +11,11 @@ namespace farsolve::client {
 enum class Coding {
   automatic,  // coded, if it is large, compresses, and so gets its answer sooner
   raw,
-  coded,  // at any size, if it can be read in any order
+  coded,  // at any size
 };
+
+// A smaller matrix compresses less, costs more to code, and has too few strips to spread (journal/3711).
+inline constexpr Bytes kLeastCoded = kGiB;
 
 inline Result<Coding> parse_coding(std::string_view name) {
   if (name == "auto") return Coding::automatic;

@@ -13,7 +13,7 @@
 #include "client/formats/raw.hpp"
 #include "client/formats/scratch.hpp"
 #include "client/rows/files.hpp"
-#include "client/upload/block_upload.hpp"
+#include "client/upload/row_run.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -55,6 +55,7 @@ class PipeReader {
     }
     while (!at_end()) send(npy_stretch());
     if (!blocks_) refuse("is empty");
+    if (run_) run_->end();
     blocks_->flush();
     check_unchanged();
     blocks_->check_taken();
@@ -182,8 +183,14 @@ class PipeReader {
       };
       blocks_.emplace(cluster_, upload_.id, shape, observer);
       blocks_->name_run(upload_.run);
+      blocks_->set_coding(upload_.coding);
     }
     if (block.dtype != blocks_->cut().dtype) refuse("has both real and complex arrays");
+    if (block.cols == upload_.n) {
+      if (!run_) run_.emplace(*blocks_, first_row, upload_.n);
+      return run_->put(block);
+    }
+    if (run_) run_->end(), run_.reset();
     blocks_->put(StridedRange::consecutive(first_row, block.rows),
                  StridedRange::consecutive(first_column, block.cols), block);
   }
@@ -198,6 +205,7 @@ class PipeReader {
   double rounding_ = 0;
   std::atomic<Bytes> expected_ = 0;    // as far as the pipe has told
   std::optional<BlockUpload> blocks_;  // from the first rows on, which tell the dtype
+  std::optional<RowRun> run_;
 };
 
 }  // namespace

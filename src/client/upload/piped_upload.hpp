@@ -13,6 +13,7 @@ struct PipedUpload {
   Index first_row = 0;
   std::string user = {};
   std::string run = {};
+  Coding coding = Coding::automatic;
 };
 
 Result<UploadCounts> upload_piped_rows(Failover& cluster, const PipedUpload& upload,

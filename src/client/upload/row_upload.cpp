@@ -3,7 +3,8 @@
 #include <thread>
 
 #include "client/jobs.hpp"
-#include "client/upload/uploader.hpp"
+#include "client/rows/look_ahead.hpp"
+#include "client/upload/strip_upload.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
 
@@ -26,11 +27,29 @@ std::string origin_for_all(const RowUpload& upload) {
   return upload.rows->rows() == upload.rows->cols() ? upload.origin : unique_name();
 }
 
+// Rows that are spread over a share tell more of the columns than one strip does.
+class Share final : public codec::Entries {
+ public:
+  explicit Share(const RowSource& rows) : rows_(rows) {}
+
+  Index rows() const override { return rows_.rows(); }
+  Index cols() const override { return rows_.cols(); }
+  Dtype dtype() const override { return rows_.dtype(); }
+  void read(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out) const override {
+    rows_.sample(rows, cols, out);
+  }
+
+ private:
+  const RowSource& rows_;
+};
+
 class RowSender {
  public:
   RowSender(Failover& cluster, const RowUpload& upload, const UploadObserver& observer)
       : cluster_(cluster),
         upload_(upload),
+        observer_(observer),
+        rows_(*upload.rows),
         shape_({{"n", upload.rows->cols()},
                 {"dtype", name_of(upload.rows->dtype())},
                 {"matrix_rounding", upload.rows->rounding()},
@@ -42,7 +61,7 @@ class RowSender {
         uploader_(cluster, upload.id, observer) {
     uploader_.open(shape_);
     // For good: the entries of b that this sender writes are those of these rows.
-    parts_ = uploader_.matrix_parts(*upload.rows, upload.first_row);
+    parts_ = uploader_.matrix_parts(rows_, upload.first_row);
     std::erase_if(parts_, [&](const Part& part) {
       return !upload.wanted(part.index, uploader_.share_home_of(part.index));
     });
@@ -54,7 +73,8 @@ class RowSender {
       if (round == kMaxRounds)
         throw Failure(error(Code::unavailable, "the upload of job {} keeps being begun again", upload_.id));
     }
-    return {std::ssize(parts_), std::min(std::ssize(parts_), uploader_.sent())};
+    const UploadCounts coded = strips_ ? strips_->counts() : UploadCounts();
+    return {std::ssize(parts_) + coded.parts, std::min(std::ssize(parts_), uploader_.sent()) + coded.sent};
   }
 
   // Until the job is acknowledged. No outage is a reason to give up.
@@ -111,11 +131,12 @@ class RowSender {
   // Returns false if the run has gone on in another upload, which lacks what was sent.
   bool try_to_send(bool again = false) {
     learn_what_is_stored(again);
-    const Bytes memory = upload_memory(std::ssize(parts_) * uploader_.cut().size(0));
-    const Status sent = capture([&] { uploader_.send(parts_, memory); });
+    const Status sent = capture([&] { send_parts_and_strips(); });
     // Either way the upload holds rows that no commit may take.
     const Status unchanged = capture([&] { upload_.rows->check_unchanged(); });
-    if (uploader_.met_other_numbers() || (!unchanged && uploader_.sent() > 0)) uploader_.abort();
+    if (uploader_.met_other_numbers() ||
+        (!unchanged && (uploader_.sent() > 0 || (strips_ && strips_->has_sent()))))
+      uploader_.abort();
     unchanged.value();
     if (uploader_.met_other_numbers()) return uploader_.stop_at_other_numbers(false), false;
     if (!sent && is_unknown(sent.error())) return false;
@@ -123,28 +144,87 @@ class RowSender {
 
     const Json job = uploader_.finish();
     if (!is_committed(job)) return job.at("upload") == uploader_.number();
-    if (again || (job.at("takes_parts") == true && !uploader_.closed())) return true;
-    const Status compared = capture([&] { uploader_.compare(job, digests_of(parts_)); });
-    if (uploader_.closed() && (compared || compared.error().code == Code::conflict))
+    const bool is_closed = uploader_.closed() || (strips_ && strips_->is_closed());
+    if (again || (job.at("takes_parts") == true && !is_closed)) return true;
+    const Status compared = capture([&] {
+      uploader_.compare(job, digests_of(parts_));
+      if (strips_) strips_->compare(job);
+    });
+    if (is_closed && (compared || compared.error().code == Code::conflict))
       throw Failure(takes_no_more(upload_.id));
     return compared.value(), true;
   }
 
+  // In the order of the rows, which may come in no other.
+  void send_parts_and_strips() {
+    std::ranges::move(std::exchange(coded_parts_, {}), std::back_inserter(parts_));
+    std::ranges::sort(parts_, {}, &Part::index);
+    const Bytes memory = upload_memory(std::ssize(parts_) * uploader_.cut().size(0));
+    const std::vector<Index> strips = whole_strips();
+    Bytes total = 0, done = 0;
+    for (const Part& part : parts_) total += part.size();
+    strips_.emplace(cluster_, upload_.id, shape_, upload_.coding, observer_.on_waiting,
+                    [&](Bytes more) { observer_.on_progress(done += more, total); });
+    const std::shared_ptr<void> on_exit(nullptr, [this](void*) { strips_->slabs().end(); });
+    if (!strips_->may_take(std::ssize(strips))) return uploader_.send(parts_, memory);
+
+    const Index head =
+        std::ranges::count_if(parts_, [&](const Part& part) { return strip_of(part) < strips[0]; });
+    uploader_.send(std::span(parts_).first(head), memory);
+    for (const Part& part : std::span(parts_).first(head)) done += part.size();
+    const auto read_first = [&] {
+      const Buffer numbers = read_strip(rows_, upload_.first_row, strips[0]);
+      rows_.put_back(rows_of_strip(uploader_.cut(), strips[0]).first - upload_.first_row, numbers);
+      return numbers;
+    };
+    const Share all(*upload_.rows);
+    if (strips_->settle(strips[0], read_first, upload_.rows->has_cheap_rows() ? &all : nullptr,
+                        always_asks())) {
+      const auto coded = std::ranges::stable_partition(
+          parts_, [&](const Part& part) { return !std::ranges::binary_search(strips, strip_of(part)); });
+      coded_parts_.assign(coded.begin(), coded.end());
+      parts_.erase(coded.begin(), coded.end());
+      strips_->slabs().send(rows_, upload_.first_row, strips);
+    }
+    uploader_.send(std::span(parts_).subspan(head), memory, nullptr, done);
+  }
+
+  Index strip_of(const Part& part) const { return part.first / rows_.cols() / strip_height_; }
+
+  // Those of which this sender has every row.
+  std::vector<Index> whole_strips() const {
+    std::map<Index, Index> rows;
+    for (const Part& part : parts_) rows[strip_of(part)] += part.count / rows_.cols();
+    std::vector<Index> whole;
+    for (const auto& [strip, count] : rows) {
+      const auto [first, end] = rows_of_strip(uploader_.cut(), strip);
+      if (count == end - first && !upload_.stay) whole.push_back(strip);
+    }
+    return whole;
+  }
+
+  bool always_asks() const {
+    return upload_.only_missing || kMostSharesThatAsk * std::ssize(parts_) >= uploader_.cut().count();
+  }
+
   void learn_what_is_stored(bool again) {
     if (again && uploader_.learn_what_is_wanted()) return;
-    const bool always_asks =
-        again || upload_.only_missing || kMostSharesThatAsk * std::ssize(parts_) >= uploader_.cut().count();
+    const bool asks = again || always_asks();
     const auto first_whole = std::ranges::find(parts_, false, &Part::is_piece);
-    if (always_asks || first_whole != parts_.end())
-      uploader_.learn_what_is_stored(always_asks ? std::nullopt : std::optional(first_whole->index));
+    if (asks || first_whole != parts_.end())
+      uploader_.learn_what_is_stored(asks ? std::nullopt : std::optional(first_whole->index));
   }
 
   Failover& cluster_;
   const RowUpload& upload_;
+  const UploadObserver& observer_;
+  LookAhead rows_;
+  const Index strip_height_ = codec::rows_in_strip_of_parts(rows_.cols(), rows_.dtype());
   const Json shape_;
   Uploader uploader_;
-  std::vector<Part> parts_;
-  Index prompt_replies_ = 0;  // in a row
+  std::vector<Part> parts_, coded_parts_;  // the second go in strips
+  std::optional<StripUpload> strips_;      // of the latest try
+  Index prompt_replies_ = 0;               // in a row
 };
 
 }  // namespace

@@ -2,20 +2,18 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <deque>
 #include <map>
 
 #include "client/rows/array_view.hpp"
 #include "client/rows/files.hpp"
 #include "client/rows/parallel.hpp"
 #include "codec/strips/spares.hpp"
-#include "codec/strips/strip.hpp"
 #include "core/api/parts.hpp"
 
 namespace farsolve::client {
 namespace {
 
-constexpr Bytes kReadInOneTask = 2 * kMiB;
+constexpr Bytes kReadInOneTask = 2 * kMiB, kAskedAtOnce = 16 * kMiB;
 constexpr Index kExaminedAtOnce = 8192;  // entries, which stay in the cache meanwhile
 constexpr Index kMostThreads = 64;
 constexpr Bytes kMemoryOfAThread = 32 * kMiB;  // an encoder, a tile and a line
@@ -36,17 +34,20 @@ Index largest_cluster(const codec::Order& order) {
 // other.
 class SlabMaker::Pipeline {
  public:
-  Pipeline(SlabMaker& maker, const Pass& pass)
+  Pipeline(SlabMaker& maker, const RowSource& lines, const Pass& pass, Index first_line)
       : maker_(maker),
         pass_(pass),
         cut_(maker.cut_),
-        source_(maker.lines_.source()),
-        by_columns_(maker.lines_.are_columns()),
+        source_(lines),
+        first_line_(first_line),
+        by_columns_(maker.by_columns_),
         along_(by_columns_ ? cut_.cols() : cut_.rows()),
         across_(by_columns_ ? cut_.rows() : cut_.cols()),
         line_size_(source_.numbers_per_row() * kNumberBytes),
-        lines_in_task_(std::clamp<Index>(kReadInOneTask / line_size_, 1, 16)),
-        has_room_for_two_(2 * largest_cluster(along_) * line_size_ <= pass.memory) {
+        lines_in_task_(lines.likes_many_rows() ? std::max<Index>(1, kAskedAtOnce / line_size_)
+                                               : std::clamp<Index>(kReadInOneTask / line_size_, 1, 16)),
+        has_room_for_two_(2 * largest_cluster(along_) * line_size_ <= pass.memory),
+        strips_(maker.strips_) {
     for (Index band = 0; band < cut_.bands(); ++band) band_of_.resize(cut_.first_cluster(band + 1), band);
     for (Index slab = 0; slab < cut_.slabs(); ++slab)
       is_due_.push_back(pass.to_code[slab] || !maker.sums_[slab]);
@@ -56,10 +57,10 @@ class SlabMaker::Pipeline {
 
   void run() {
     if (steps_.empty()) return;
-    for (int k = 0; k <= (has_room_for_two_ && steps_.size() > 1); ++k)
+    while (std::ssize(strips_) <= (has_room_for_two_ && steps_.size() > 1))
       strips_.emplace_back(largest_cluster(along_), across_, cut_.dtype());
-    watch_ = source_.watch({0, cut_.n()}, [this](Index line, Index place, const ArrayView& block) {
-      refuse_unless_finite(line, place, block);
+    watch_ = source_.watch({0, source_.rows()}, [this](Index line, Index place, const ArrayView& block) {
+      refuse_unless_finite(first_line_ + line, place, block);
     });
     in_parallel(steps_.back().end_task, thread_count(), [this](Index task) {
       try {
@@ -96,6 +97,10 @@ class SlabMaker::Pipeline {
   }
 
   void plan(Index cluster) {
+    const auto is_here = [&](Index line) {
+      return line >= first_line_ && line < first_line_ + source_.rows();
+    };
+    if (!std::ranges::all_of(along_.cluster(cluster), is_here)) return;
     std::vector<Index> tiles;
     for (Index other = 0; other < across_.clusters(); ++other) {
       if (is_due_[slab_with(cluster, other)]) tiles.push_back(other);
@@ -129,12 +134,18 @@ class SlabMaker::Pipeline {
       if (!std::exchange(step.has_room, true)) strip_of(number).set_rows(std::ssize(lines));
       return true;
     });
-    const std::span<double> numbers(bench.line.reserve(source_.numbers_per_row()), source_.numbers_per_row());
+    const Index width = source_.numbers_per_row();
+    const Index first = task * std::ssize(lines) / step.reads,
+                end = (task + 1) * std::ssize(lines) / step.reads;
+    const Index together = source_.likes_many_rows() ? end - first : 1;
+    const std::span<double> numbers(bench.line.reserve(together * width), together * width);
     Share share;
-    for (Index i = task * lines_in_task_; i < std::min(std::ssize(lines), (task + 1) * lines_in_task_); ++i) {
-      source_.read(lines[i], numbers);
-      examine(lines[i], numbers, share);
-      strip_of(number).put_row(i, numbers);
+    for (Index i = first; i < end; ++i) {
+      if (together == 1) source_.read(lines[i] - first_line_, numbers);
+      if (together > 1 && i == first) read_each(lines.subspan(first, together), numbers);
+      const std::span<double> line = numbers.subspan((i - first) % together * width, width);
+      examine(lines[i], line, share);
+      strip_of(number).put_row(i, line);
     }
     if ((std::lock_guard(mutex_), step.share.add(share), --step.reads_left) > 0) return;
     maker_.of_clusters_[step.cluster] = step.share;
@@ -143,6 +154,12 @@ class SlabMaker::Pipeline {
       watch_->confirm();
     }
     announce([&] { step.is_read = true; });
+  }
+
+  void read_each(std::span<const Index> lines, std::span<double> numbers) const {
+    std::vector<Index> rows(lines.begin(), lines.end());
+    for (Index& row : rows) row -= first_line_;
+    source_.read_each(rows, numbers);
   }
 
   void examine(Index line, std::span<double> numbers, Share& share) const {
@@ -197,7 +214,7 @@ class SlabMaker::Pipeline {
     const Index in_time = std::ssize(steps_[number].tiles) - steps_[number].put_off;
     if (number + 1 == std::ssize(steps_) || task >= in_time) return;
     const std::span<const Index> lines = along_.cluster(steps_[number + 1].cluster);
-    for (Index i = task; i < std::ssize(lines); i += in_time) source_.expect(lines[i]);
+    for (Index i = task; i < std::ssize(lines); i += in_time) source_.expect(lines[i] - first_line_);
   }
 
   codec::ConstTile turn(codec::ConstTile tile, Bench& bench) const {
@@ -207,10 +224,25 @@ class SlabMaker::Pipeline {
     return {turned, {cols, rows, parts}, rows * parts};
   }
 
-  void give_out(Index slab, Draft& draft) {
+  // A strip that is not what its rows summed to before they were reordered never gets its last slab.
+  void note_sum(Index slab, const codec::Sum& sum) {
+    const std::lock_guard lock(mutex_);
     std::optional<codec::Sum>& known = maker_.sums_[slab];
-    if (known && *known != draft.sum) refuse_as_changed("A");
-    known = draft.sum;
+    if (known && *known != sum) refuse_as_changed("A");
+    const Index strip = cut_.strip_of(slab);
+    codec::Sum of_strip = sum;
+    Index others = 0;
+    for (Index other = cut_.slab_at(strip, 0); other < cut_.slab_at(strip + 1, 0); ++other) {
+      if (other != slab && maker_.sums_[other]) of_strip += *maker_.sums_[other], ++others;
+    }
+    if (!by_columns_ && others + 1 == cut_.bands() &&
+        of_strip != codec::Sum(maker_.of_clusters_[strip].terms))
+      refuse_as_changed("A");
+    if (!known) known = sum;
+  }
+
+  void give_out(Index slab, Draft& draft) {
+    note_sum(slab, draft.sum);
     Buffer bytes = pass_.to_code[slab] ? codec::join_slab(draft.tiles) : Buffer();
     draft = {};
     pass_.on_slab(slab, std::move(bytes));
@@ -233,6 +265,7 @@ class SlabMaker::Pipeline {
   const Pass& pass_;
   const codec::Cut& cut_;
   const RowSource& source_;
+  const Index first_line_;
   const bool by_columns_;
   const codec::Order &along_, &across_;  // of the lines, and within each
   const Bytes line_size_;
@@ -240,7 +273,7 @@ class SlabMaker::Pipeline {
   const bool has_room_for_two_;
   std::vector<Index> band_of_;  // each cluster of columns
   std::vector<bool> is_due_;    // each slab
-  std::deque<codec::Strip> strips_;
+  std::deque<codec::Strip>& strips_;
   codec::Spares<Bench> benches_;
 
   std::mutex mutex_;
@@ -251,27 +284,28 @@ class SlabMaker::Pipeline {
   std::unique_ptr<Watch> watch_;
 };
 
-SlabMaker::SlabMaker(const Lines& lines, codec::Cut cut, const std::string& job_id)
-    : lines_(lines),
-      cut_(std::move(cut)),
+SlabMaker::SlabMaker(codec::Cut cut, const std::string& job_id, bool by_columns)
+    : cut_(std::move(cut)),
+      by_columns_(by_columns),
       job_id_(job_id),
       identity_(codec::identity_of(cut_)),
       fingerprint_(job_id, {cut_.n(), cut_.dtype()}),
-      of_clusters_((lines.are_columns() ? cut_.cols() : cut_.rows()).clusters()),
+      of_clusters_((by_columns ? cut_.cols() : cut_.rows()).clusters()),
       sums_(cut_.slabs()) {}
 
-void SlabMaker::run(const Pass& pass) {
+void SlabMaker::run(const RowSource& lines, const Pass& pass, Index first_line) {
   require(std::ssize(pass.to_code) == cut_.slabs(), "the pass tells of every slab");
-  Pipeline(*this, pass).run();
-  lines_.source().check_unchanged();
+  Pipeline(*this, lines, pass, first_line).run();
+  lines.check_unchanged();
 }
 
 // By columns, a band's tiles wait for its last cluster. They are raw at worst.
-Bytes SlabMaker::most_memory(const Lines& lines, Bytes memory) {
-  const Bytes cluster = codec::kLargestCluster * lines.source().numbers_per_row() * kNumberBytes;
-  const Bytes band = lines.are_columns() ? ceil_div(lines.rows(), codec::kClusterSize) * kMaxPartBytes : 0;
-  return std::max(cluster, memory) + band + thread_count() * kMemoryOfAThread;
+Bytes SlabMaker::most_memory(const MatrixParts& matrix, bool by_columns, Bytes memory) {
+  const Bytes band = by_columns ? ceil_div(matrix.n, codec::kClusterSize) * kMaxPartBytes : 0;
+  return std::max(codec::kLargestCluster * matrix.row_size(), memory) + band + memory_of_threads();
 }
+
+Bytes SlabMaker::memory_of_threads() { return thread_count() * kMemoryOfAThread; }
 
 bool SlabMaker::knows_all_sums() const {
   return std::ranges::all_of(sums_, [](const auto& sum) { return sum.has_value(); });

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
+#include "client/rows/row_source.hpp"
 #include "client/upload/fingerprint.hpp"
-#include "client/upload/lines.hpp"
 #include "codec/encoder.hpp"
 #include "codec/slabs/slab.hpp"
+#include "codec/strips/strip.hpp"
 
 namespace farsolve::client {
 
@@ -17,8 +19,8 @@ namespace farsolve::client {
 // The sums of the lines are taken before any reordering, and those of the slabs after it. They must agree.
 class SlabMaker {
  public:
-  // The lines must outlive it.
-  SlabMaker(const Lines& lines, codec::Cut cut, const std::string& job_id);
+  // See Lines.
+  SlabMaker(codec::Cut cut, const std::string& job_id, bool by_columns);
 
   const codec::Cut& cut() const { return cut_; }
 
@@ -30,12 +32,16 @@ class SlabMaker {
     std::function<void(Index slab, Buffer bytes)> on_slab;
     Bytes memory;  // for raw lines. One cluster is held even if it takes more
   };
+  // Of the clusters that lie within these lines, which begin at `first_line` of the matrix.
   // The last slabs come only once all lines are known to have held still. So an upload that has a mixture of
   // two matrices also has a gap.
-  void run(const Pass& pass);
+  void run(const RowSource& lines, const Pass& pass, Index first_line = 0);
+  // It keeps that from one run to the next.
+  void free_memory() { strips_.clear(); }
 
   // At most, beside the slabs that it has given out.
-  static Bytes most_memory(const Lines& lines, Bytes memory);
+  static Bytes most_memory(const MatrixParts& matrix, bool by_columns, Bytes memory);
+  static Bytes memory_of_threads();
 
   // Nobody may ask about a slab while it is being made.
   const std::optional<codec::Sum>& sum_of(Index slab) const { return sums_[slab]; }
@@ -53,13 +59,14 @@ class SlabMaker {
     void add(const Share& more) { terms += more.terms, add_sum(of_fingerprint, more.of_fingerprint); }
   };
 
-  const Lines& lines_;
   const codec::Cut cut_;
+  const bool by_columns_;
   const std::string job_id_;
   const codec::Identity identity_;
   const Fingerprint fingerprint_;
   std::vector<Share> of_clusters_;  // of lines
   std::vector<std::optional<codec::Sum>> sums_;
+  std::deque<codec::Strip> strips_;
 };
 
 }  // namespace farsolve::client

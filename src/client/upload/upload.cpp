@@ -166,6 +166,9 @@ Json send_and_assemble(Uploader& uploader, const Submission& submission, std::ve
   in_parallel(2, 2, [&](Index i) {
     i == 0 ? uploader.send(parts, memory) : void(assembled = uploader.await_assembly());
   });
+  // While the job is open, the workers look for gaps, which this caller can then fill.
+  if (!submission.own_slabs.is_null() && uploader.job().at("state") != "uploading")
+    return submission.own_slabs;
   if (!submission.own_fingerprint.empty()) matrix["fingerprint"] = submission.own_fingerprint;
   if (!assembled.empty()) {
     if (!has_all(assembled, submission.own_parts)) {
@@ -358,8 +361,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
       if (!submission.matrix_of.empty()) matrix_dtype = uploader.matrix_dtype();
       const RowSource& b = matrix_dtype == pb::COMPLEX128 ? complex_rhs : *submission.rhs;
       parts = uploader.rhs_parts(scales.empty() ? b : rhs_and_scales.emplace(b, scales));
-      const auto of_a =
-          submission.matrix ? uploader.matrix_parts(*submission.matrix, 0) : std::vector<Part>();
+      const auto of_a = submission.matrix ? uploader.matrix_parts(coded->rows(), 0) : std::vector<Part>();
       parts.insert(submission.rhs_comes_with_rows ? parts.begin() : parts.end(), of_a.begin(), of_a.end());
       if (const Patch* patch = submission.patch) {
         if (const auto warning = observer.on_warning ? patch->find_disagreement() : std::nullopt)

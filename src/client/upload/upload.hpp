@@ -42,6 +42,7 @@ struct Submission {
   std::optional<MatrixParts> own_shape = {};
   PartDigests own_parts = {};
   std::string own_fingerprint = {};
+  Json own_slabs = {};                      // what a commit says of them, if it has sent all in slabs
   Bytes least_memory = kLeastUploadMemory;  // see upload_memory()
   const RowSource* rhs = nullptr;
   bool rhs_comes_with_rows = false;  // its entries are there only once those rows of `matrix` have been read
@@ -97,6 +98,7 @@ struct RowUpload {
   bool by_homes = false;    // `wanted` goes by the homes, which are then the same for all senders of the run
   std::string run = {};     // which must have been issued, unless the sender stays
   std::string origin = {};  // see Submission
+  Coding coding = Coding::automatic;  // a sender that stays sends raw parts
 };
 
 // A new one at each call, for all senders of one matrix and their commit.

@@ -117,13 +117,19 @@ bool Uploader::put_cut(const std::string& bytes, const std::string& digest, cons
   return true;
 }
 
+void Uploader::leave_cut() {
+  homes_ = std::make_shared<HomeChooser>(plan_, cut().count(), cut().size(0));
+  bands_ = 0;
+}
+
 void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
   stored_.clear();
   if (closed_ || !resumed_) return;
   const std::string query = "?run=" + escape(run_) +
                             (if_begun ? fmt::format("&if_begun={}", *if_begun) : "") +
                             (bands_ > 0 ? "&cut=" + cut_sha256() : "");
-  const Endpoint asked = if_begun ? endpoint(homes_->usual_home(*if_begun)) : Endpoint{};
+  const Endpoint asked =
+      if_begun ? endpoint(homes_->usual_home(*if_begun / std::max<Index>(bands_, 1))) : Endpoint{};
   const Json stored = cluster_.call({"GET", path_ + "/parts" + query}, asked).value();
   for (const std::string kind : {"matrix", "rhs", "patch"}) {
     for (const Json& part : stored.value(kind, Json::array()))
@@ -380,8 +386,9 @@ bool Uploader::went_into(const Json& job) const {
   return job.at("upload") == finished_in_ && job.at("assembled") == true;
 }
 
-void Uploader::compare(const Json& job, const PartDigests& whole) {
-  const std::string target = path_ + "/compare?input=" + escape(job.at("input_sha256").get<std::string>());
+void Uploader::compare(const Json& job, const PartDigests& whole, const std::string& of_cut) {
+  const std::string target = path_ + "/compare?input=" + escape(job.at("input_sha256").get<std::string>()) +
+                             (of_cut.empty() ? "" : "&cut=" + of_cut);
   for (const std::string& document : share(whole)) {
     const auto reply = cluster_.call({"POST", target, document});
     if (!reply && reply.error().code == Code::conflict) {

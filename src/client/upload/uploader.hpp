@@ -55,11 +55,15 @@ class Uploader {
   std::string cut_sha256() const { return plan_.value("cut_sha256", ""); }
   // Of a committed job: the id under which its matrix came.
   std::string cut_key() const { return plan_.value("cut_key", ""); }
+  // Whether that job has no fingerprint to be compared by.
+  bool is_told_by_sum() const { return plan_.value("told_by_sum", false); }
   // The bytes of that cut.
   Result<std::string> fetch_cut();
   // Offers a cut. If it is then the one in force, the parts of A are its slabs until the next opening.
   // Returns false if the job takes none.
   bool put_cut(const std::string& bytes, const std::string& digest, const codec::Cut& cut);
+  // They are raw parts after all.
+  void leave_cut();
 
   MatrixParts cut() const { return {plan_.at("n"), matrix_dtype()}; }
   Dtype matrix_dtype() const { return matrix_dtype_in(plan_); }
@@ -107,8 +111,9 @@ class Uploader {
   // Whether the job's matrix was put together from an upload that had all of the share by then.
   bool went_into(const Json& job) const;
   // These fail with conflict unless the job, which has been committed, has the share's numbers. The second
-  // spares the comparison if the share went into the job, or has been found in it.
-  void compare(const Json& job, const PartDigests& whole);
+  // spares the comparison if the share went into the job, or has been found in it. With `of_cut`, the parts
+  // are its slabs.
+  void compare(const Json& job, const PartDigests& whole, const std::string& of_cut = {});
   void confirm(const Json& job, const PartDigests& whole);
   // The digests of the parts of that job's matrix, unless the cache has dropped them.
   std::vector<std::string> matrix_of(const Json& job);

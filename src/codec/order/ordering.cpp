@@ -10,7 +10,7 @@ namespace farsolve::codec {
 namespace {
 
 constexpr Index kSamples = 384;
-// Of the few rows that a pipe holds, so that their order costs less than their coding.
+// A small matrix has fewer, so that its order costs less than its coding.
 constexpr Index kFewestSamples = 64, kRowsPerSample = 8;
 // The sampled columns lie in so many runs, each of which is a page or two of a row in a file.
 constexpr Index kRuns = 32, kRunWidth = 512;
@@ -49,6 +49,10 @@ Ordering from_sampled_rows(const Entries& entries, const Threads& threads) {
 }
 
 }  // namespace
+
+Order order_of_columns(const Entries& rows, const Threads& threads) {
+  return cluster(Points::of_columns(rows, spread(rows.rows(), kSamples), threads), threads);
+}
 
 Ordering find_ordering(const Entries& entries, const Threads& threads) {
   if (entries.rows() == 0 || entries.cols() == 0)

@@ -14,9 +14,13 @@ constexpr Bytes kBytesBesideTile = 20;
 
 }  // namespace
 
-Order strips_of_parts(Index n, Dtype dtype) {
+Index rows_in_strip_of_parts(Index n, Dtype dtype) {
   const Index of_part = MatrixParts{n, dtype}.rows_per_part();
-  const Index height = (kClusterSize + of_part / 2) / of_part * of_part;
+  return std::min(n, (kClusterSize + of_part / 2) / of_part * of_part);
+}
+
+Order strips_of_parts(Index n, Dtype dtype) {
+  const Index height = rows_in_strip_of_parts(n, dtype);
   std::vector<Index> rows(n), sizes(n / height, height);
   std::iota(rows.begin(), rows.end(), 0);
   if (n % height > 0) sizes.push_back(n % height);

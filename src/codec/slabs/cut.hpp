@@ -15,6 +15,7 @@ namespace farsolve::codec {
 
 // The rows as they are numbered, in strips of whole raw parts.
 Order strips_of_parts(Index n, Dtype dtype);
+Index rows_in_strip_of_parts(Index n, Dtype dtype);
 
 class Cut {
  public:

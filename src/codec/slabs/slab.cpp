@@ -98,7 +98,8 @@ Status Slab::decode_into(const std::map<Index, Buffer>& parts) const {
       const auto part = parts.find(rows[i] / height);
       if (part == parts.end()) continue;
       double* const row = part->second.as<double>().data() + rows[i] % height * n * width;
-      for (Index j = 0; j < std::ssize(cols); ++j) std::copy_n(tile[i] + j * width, width, row + cols[j] * width);
+      for (Index j = 0; j < std::ssize(cols); ++j)
+        std::copy_n(tile[i] + j * width, width, row + cols[j] * width);
     }
   });
 }

@@ -15,7 +15,7 @@ constexpr Index kRowsCompared = 48, kColumnsCompared = 16;
 constexpr float kAlike = 0.7f;
 constexpr float kLargestCounted = 8;  // times the row's usual size
 
-constexpr Index kTrialStrips = 4, kTrialTilesOfEach = 3;
+constexpr Index kTrialStrips = 4, kTrialStripsReadWhole = 2, kTrialTiles = 12;
 constexpr double kWorthCoding = 0.85;
 // At both ends, with digests, TLS, the second copy and parity.
 constexpr double kCpuSecondsOfAByte = 4e-9;
@@ -81,13 +81,15 @@ Effort Trial::cheapest() const {
 }
 
 Trial try_coding(const Entries& entries, const Order& rows, const Order& cols, const Threads& threads) {
-  const std::vector<Index> strips = spread(rows.clusters(), kTrialStrips);
+  const std::vector<Index> strips =
+      spread(rows.clusters(), entries.has_cheap_columns() ? kTrialStrips : kTrialStripsReadWhole);
   const Index parts = numbers_per_entry(entries.dtype());
+  const Index tiles_of_each = kTrialTiles / std::ssize(strips);
   std::vector<Trial> each(strips.size());
   std::vector<double> raw_bytes(strips.size());
   threads(std::ssize(strips), [&](Index s) {
     const std::span<const Index> of_strip = rows.cluster(strips[s]);
-    const std::vector<Index> clusters = spread(cols.clusters(), kTrialTilesOfEach, s * kTrialTilesOfEach);
+    const std::vector<Index> clusters = spread(cols.clusters(), tiles_of_each, s * tiles_of_each);
     std::vector<Index> wanted;
     for (const Index k : clusters) std::ranges::copy(cols.cluster(k), std::back_inserter(wanted));
     std::vector<double> numbers(of_strip.size() * wanted.size() * parts);

@@ -21,7 +21,7 @@ struct Trial {
   Effort cheapest() const;
 };
 
-// It reads and codes up to 12 tiles, of four clusters of rows.
+// It reads and codes up to 12 tiles, of up to four clusters of rows.
 Trial try_coding(const Entries& entries, const Order& rows, const Order& cols, const Threads& threads);
 
 // `backlog` is the share of their memory that the slabs on their way take. Only when that is nearly full

@@ -6,11 +6,11 @@
 #include "codec/slabs/slab.hpp"
 #include "control/jobs/matrix_use.hpp"
 #include "core/api/job_id.hpp"
-#include "core/validation.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/api/patched_matrix.hpp"
 #include "core/api/share.hpp"
 #include "core/probe.hpp"
+#include "core/validation.hpp"
 #include "matrix/manifest/cuts.hpp"
 #include "matrix/manifest/manifest.hpp"
 #include "node/jobs/taking_parts.hpp"
@@ -83,7 +83,8 @@ class SecondReading {
         const matrix::Manifest::Entry& slab = manifest.parts[index];
         if (!slab.is_found) throw Failure({Code::not_found, "some of it is no longer stored"});
         const Buffer bytes = store_.get({matrix_.bucket(), index, slab.stored.block}, slab.holders).value();
-        offload(Lane::io, [&] { codec::Slab::parse(*cut_, index, bytes.view())->decode_into(numbers).value(); });
+        offload(Lane::io,
+                [&] { codec::Slab::parse(*cut_, index, bytes.view())->decode_into(numbers).value(); });
       }).value();
     }
     return numbers;

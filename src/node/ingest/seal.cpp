@@ -223,7 +223,8 @@ Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Insta
   Marks marks;
   side_by_side(
       [&] {
-        completion = capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline, cut); });
+        completion =
+            capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline, cut); });
       },
       [&] {
         if (is_open && !needs_senders) marks = find_marks(store_, job.id(), upload.number());
@@ -264,7 +265,8 @@ Result<Completion> Uploads::assemble(const std::string& id, const std::string& r
     members_.quorum().check().value();
     const pb::Job job = table_.get(id).value();
     const bool is_open = job.state() == pb::UPLOADING;
-    if (!takes_parts(job) || (!is_open && (!job.matrix_of().empty() || job.matrix().has_coding()))) return Completion();
+    if (!takes_parts(job) || (!is_open && (!job.matrix_of().empty() || job.matrix().has_coding())))
+      return Completion();
     touch_now_and_then(id);
     const pb::Upload upload = upload_for(job, run).value();
     const auto completion = capture([&] { return complete(job, upload, now() + kLongestAssembly); });
@@ -408,14 +410,14 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
       const Completion whole = complete(open_job, upload);
       submission.matrix_parts = whole.digests, submission.coding = whole.coding, submission.assembled = true;
     }
-  // Its job has given back room that raw parts need. It asks again.
-  if (!submission.coding && upload.coding().stored_bytes() > 0) {
-    update_if_open(id, upload.number(), [&](pb::Job& job) {
-      change_upload(job, upload.number(),
-                    [](pb::Upload& same) { same.mutable_coding()->clear_stored_bytes(); });
-    });
-    throw Failure(begun_again(id));
-  }
+    // Its job has given back room that raw parts need. It asks again.
+    if (!submission.coding && upload.coding().stored_bytes() > 0) {
+      update_if_open(id, upload.number(), [&](pb::Job& job) {
+        change_upload(job, upload.number(),
+                      [](pb::Upload& same) { same.mutable_coding()->clear_stored_bytes(); });
+      });
+      throw Failure(begun_again(id));
+    }
     auto redundancy = submission.rereadable && upload.rereadable()
                           ? redundancy_for(open_job, "matrix", upload.number())
                           : store::Redundancy::full;
@@ -554,7 +556,9 @@ Result<pb::Job> Uploads::compare(const RunOfJob& of, const pb::Share& share) {
     const pb::Job job = table_.get(of.job_id).value();
     refuse_if_spent(job);
     if (job.state() == pb::UPLOADING) return job;
-    const auto agrees = capture([&] { return of.cut.empty() ? has_share(job, of.parts, share) : has_slabs(store_, job, of.cut, share); });
+    const auto agrees = capture([&] {
+      return of.cut.empty() ? has_share(job, of.parts, share) : has_slabs(store_, job, of.cut, share);
+    });
     if (!agrees && (agrees.error().code != Code::not_found || takes_parts(job)))
       throw Failure({Code::unavailable, agrees.error().message});
     if (!agrees || !agrees.value()) throw Failure(refuse_other_numbers(job, of.run));

@@ -67,7 +67,7 @@ bool is_milestone(const codec::Cut& cut, Index slab, const std::vector<Member>& 
 
 bool Uploads::takes_slabs(const pb::Job& job, const pb::Upload& upload) const {
   if (job.state() != pb::UPLOADING) return upload.has_coding() && has_own_matrix(job);
-  return members_.may_write(Feature::coded_matrices) && (upload.has_coding() || !job.sent_in_pieces());
+  return members_.may_write(Feature::coded_matrices) && (!upload.rereadable() || !job.sent_in_pieces());
 }
 
 Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const Buffer& bytes) {
@@ -193,7 +193,7 @@ void Uploads::store_converted_slab(const UploadKey& upload, const Digest& cut, I
   auto job = hints_.peek(upload.job_id, Instant::max());
   if (!job || !listed_upload(job.value(), upload.number)) job = table_.get(upload.job_id);
   const Admitted in(job.value(), upload.number);
-  Part slab{upload.job_id, {upload.parts.n, 1, upload.parts.dtype}, index, digests_.digest_of(bytes), bytes,
+  Part slab{upload.job_id,  {upload.parts.n, 1, upload.parts.dtype}, index, digests_.digest_of(bytes), bytes,
             in.listed.run()};
   slab.upload = upload.number;
   put_slab(slab, cut, sum.encode()).value();
@@ -209,7 +209,8 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     if (!admitted && admitted.error().code == Code::conflict) {
       pb::Share late;
       late.add_parts(slab.index), late.set_digest(sha256(sum));
-      note_refused({.job_id = slab.job_id, .parts = slab.shape.parts(), .run = slab.run, .cut = cut_sha256}, late);
+      note_refused({.job_id = slab.job_id, .parts = slab.shape.parts(), .run = slab.run, .cut = cut_sha256},
+                   late);
     }
     const Admitted& to = admitted.value();
     const pb::Upload& upload = to.listed;

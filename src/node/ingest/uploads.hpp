@@ -76,7 +76,7 @@ struct RunOfJob {
   std::string run = {};
   Instant asked_at = Instant::max();  // see JobHints
   bool may_leave = false;             // the sender has opened the upload as not rereadable
-  Digest cut = {};  // if the parts of its share are slabs
+  Digest cut = {};                    // if the parts of its share are slabs
 };
 
 struct Part {
@@ -91,7 +91,7 @@ struct Part {
   std::string home = {};                       // the worker that its sender has chosen, if any
   std::string waypoints = {};                  // of the digest
   bool may_leave = false;                      // see RunOfJob
-  std::optional<std::uint64_t> upload = {};  // of a slab that no other upload of the run may get
+  std::optional<std::uint64_t> upload = {};    // of a slab that no other upload of the run may get
 };
 
 struct StoredParts {

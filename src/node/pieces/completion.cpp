@@ -103,10 +103,12 @@ class Round {
     if (has_stripes_ && pieces_have_come()) return true;
     // With most workers away the parts may well be there, and a sender that has exited cannot repeat them.
     Round later(rpc_, directory_, store_, upload_, expected_, cut_);
-    side_by_side([&] { store_.quorum_inventory(upload_.bucket(), {}).value(); }, [&] { later.take_inventory(); });
+    side_by_side([&] { store_.quorum_inventory(upload_.bucket(), {}).value(); },
+                 [&] { later.take_inventory(); });
     store_.check_enough_live().value();
-    return std::ranges::any_of(gaps_.parts,
-                               [&](Index part) { return later.stored_[part].size() > stored_[part].size() || later.is_covered(part) > is_covered(part); });
+    return std::ranges::any_of(gaps_.parts, [&](Index part) {
+      return later.stored_[part].size() > stored_[part].size() || later.is_covered(part) > is_covered(part);
+    });
   }
 
   void refuse_if_faulty() {
@@ -126,7 +128,9 @@ class Round {
   }
 
   // Once no fault has been found. Returns how many strips another look must see.
-  Index code_the_rest(Instant deadline) const { return slabs_ ? slabs_->code_the_rest(stored_, deadline) : 0; }
+  Index code_the_rest(Instant deadline) const {
+    return slabs_ ? slabs_->code_the_rest(stored_, deadline) : 0;
+  }
 
   Completion completion() const {
     return slabs_ ? Completion{0, slabs_->digests(), slabs_->coding()} : Completion{0, digests_};
@@ -233,7 +237,7 @@ class Round {
   const UploadKey& upload_;
   const store::Redundancy expected_;
   const std::optional<SharedCut>& cut_;
-  std::optional<StripCensus> slabs_;  // if the matrix is coded
+  std::optional<StripCensus> slabs_;                            // if the matrix is coded
   std::map<Index, std::multimap<Index, std::string>> holders_;  // of each part, by how much they have of it
   std::vector<std::vector<store::Holding>> stored_;
   std::vector<Digest> digests_;

@@ -9,8 +9,8 @@
 namespace farsolve::node {
 
 struct Completion {
-  Index parts_left = 0;              // about so many are still being assembled
-  std::vector<Digest> digests = {};  // of all parts, once none is left
+  Index parts_left = 0;                   // about so many are still being assembled
+  std::vector<Digest> digests = {};       // of all parts, once none is left
   std::optional<pb::Coding> coding = {};  // if those are slabs
 };
 
@@ -19,7 +19,7 @@ struct Completion {
 // columns. After the deadline it begins nothing more. With a `cut`, its slabs count too.
 Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& job,
                            const UploadKey& upload, Instant deadline = Instant::max(),
- const std::optional<SharedCut>& cut = {});
+                           const std::optional<SharedCut>& cut = {});
 
 struct Arrivals {
   double raw_fraction = 0;                 // of the matrix

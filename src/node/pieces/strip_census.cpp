@@ -26,7 +26,8 @@ StripCensus::StripCensus(Rpc& rpc, std::vector<Member> workers, const Directory&
       is_whole_(cut_.strips(), true) {
   const matrix::StoredLayout layout(upload.parts, coding_);
   for (const store::Holding& holding : holdings) {
-    if (layout.part_in(holding) && layout.is_slab(holding.id.index)) slabs_[holding.id.index].push_back(holding);
+    if (layout.part_in(holding) && layout.is_slab(holding.id.index))
+      slabs_[holding.id.index].push_back(holding);
   }
   for (Index slab = 0; slab < cut_.slabs(); ++slab) {
     if (slabs_[slab].empty()) is_whole_[cut_.strip_of(slab)] = false;
@@ -54,7 +55,8 @@ std::vector<std::pair<Index, Index>> StripCensus::contradicted_parts() const {
   return found;
 }
 
-pb::ConvertStrip StripCensus::request_for(Index strip, const Versions& sources, Index first, Index end) const {
+pb::ConvertStrip StripCensus::request_for(Index strip, const Versions& sources, Index first,
+                                          Index end) const {
   pb::ConvertStrip request;
   request.set_upload(upload_.name());
   *request.mutable_coding() = coding_;
@@ -68,7 +70,8 @@ pb::ConvertStrip StripCensus::request_for(Index strip, const Versions& sources, 
   return request;
 }
 
-Index StripCensus::decode_parts(const std::vector<Index>& parts, const Versions& stored, Instant deadline) const {
+Index StripCensus::decode_parts(const std::vector<Index>& parts, const Versions& stored,
+                                Instant deadline) const {
   const Index each = kConvertedAtOnce / upload_.parts.size(0);
   std::vector<pb::ConvertStrip> requests;
   for (const Index part : parts) {
@@ -77,7 +80,8 @@ Index StripCensus::decode_parts(const std::vector<Index>& parts, const Versions&
       requests.push_back(request_for(strip, slabs_, cut_.slab_at(strip, 0), cut_.slab_at(strip + 1, 0)));
     pb::ConvertStrip::Part& wanted = *requests.back().add_parts();
     wanted.set_part(part);
-    for (const store::Holding& holding : stored[part]) wanted.add_stored(matrix::raw_digest_of(holding.id.digest));
+    for (const store::Holding& holding : stored[part])
+      wanted.add_stored(matrix::raw_digest_of(holding.id.digest));
   }
   return run(requests, deadline);
 }
@@ -90,10 +94,12 @@ Index StripCensus::code_the_rest(const Versions& stored, Instant deadline) const
     ++left;
     const auto [first, end] = parts_of(strip);
     // One that has only just been put together shows at the next look.
-    if (std::any_of(stored.begin() + first, stored.begin() + end, [](const auto& some) { return some.empty(); }))
+    if (std::any_of(stored.begin() + first, stored.begin() + end,
+                    [](const auto& some) { return some.empty(); }))
       continue;
     for (Index band = 0; band < cut_.bands(); band += kBandsAtOnce) {
-      const auto some = std::span(slabs_).subspan(cut_.slab_at(strip, band), std::min(kBandsAtOnce, cut_.bands() - band));
+      const auto some =
+          std::span(slabs_).subspan(cut_.slab_at(strip, band), std::min(kBandsAtOnce, cut_.bands() - band));
       if (std::ranges::none_of(some, [](const auto& versions) { return versions.empty(); })) continue;
       pb::ConvertStrip& request = requests.emplace_back(request_for(strip, stored, first, end));
       request.set_first_band(band), request.set_end_band(band + std::ssize(some));
@@ -118,9 +124,9 @@ Index StripCensus::run(const std::vector<pb::ConvertStrip>& requests, Instant de
     bool has_worked = false;
     for (const pb::ConvertStrip* request : of_workers[k]) {
       if (has_worked && now() > deadline) return void(++unsettled);
-      const pb::StripConverted reply =
-          call_while_live<pb::StripConverted>(rpc_, directory_, workers_[k].name, *request, kConversionTimeout)
-              ->message;
+      const pb::StripConverted reply = call_while_live<pb::StripConverted>(rpc_, directory_, workers_[k].name,
+                                                                           *request, kConversionTimeout)
+                                           ->message;
       has_worked |= reply.has_worked(), unsettled += reply.has_stored_parts();
     }
   }).value();

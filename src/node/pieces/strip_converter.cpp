@@ -47,8 +47,9 @@ StripConverter::StripConverter(Rpc& rpc, store::Store& store, Intake intake)
 
 pb::StripConverted StripConverter::convert(const pb::ConvertStrip& request) {
   const UploadKey upload = UploadKey::parse(request.upload());
-  const Task task{request, upload,
-                  matrix::read_cut(store_, upload.bucket(), request.coding(), upload.parts.n, upload.parts.dtype)};
+  const Task task{
+      request, upload,
+      matrix::read_cut(store_, upload.bucket(), request.coding(), upload.parts.n, upload.parts.dtype)};
   validate(task.cut->has_strips_of_parts() && is_below(task.strip(), task.cut->strips()),
            "a strip to convert is a run of raw parts");
   pb::StripConverted reply;
@@ -136,7 +137,8 @@ void StripConverter::make_parts(const Task& task, pb::StripConverted& reply) {
     Digest digest;
     offload(Lane::io, [&] { digest = sha256(bytes.view()); });
     made_[name_of(wanted.part())] = digest;
-    if (!is_stored(wanted)) intake_.part(task.upload, wanted.part(), digest, bytes), reply.set_has_stored_parts(true);
+    if (!is_stored(wanted))
+      intake_.part(task.upload, wanted.part(), digest, bytes), reply.set_has_stored_parts(true);
   }).value();
   reply.set_has_worked(true);
   probe("node.parts_made_of_slabs");

@@ -1,6 +1,5 @@
 #pragma once
 
-
 #include "codec/slabs/slab.hpp"
 #include "node/pieces/assembler.hpp"
 
@@ -16,7 +15,8 @@ class StripConverter {
   // These take what it has made as if a sender had sent it, with all the checks.
   struct Intake {
     std::function<void(const UploadKey&, Index part, const Digest&, const Buffer&)> part;
-    std::function<void(const UploadKey&, const Digest& cut, Index slab, const codec::Sum&, const Buffer&)> slab;
+    std::function<void(const UploadKey&, const Digest& cut, Index slab, const codec::Sum&, const Buffer&)>
+        slab;
   };
 
   StripConverter(Rpc& rpc, store::Store& store, Intake intake);

@@ -6,6 +6,7 @@
 
 #include "client/rows/steady_rows.hpp"
 #include "client/rows/viewed_rows.hpp"
+#include "client/upload/lines.hpp"
 #include "examples/noise.hpp"
 
 namespace farsolve::client {
@@ -37,7 +38,7 @@ class Slabs : public testing::TestWithParam<std::tuple<Dtype, bool>> {
       const std::lock_guard lock(mutex);
       EXPECT_TRUE(made.emplace(slab, std::move(bytes)).second);
     };
-    maker.run({std::move(to_code), [](Index) { return codec::Effort::none; }, keep, memory});
+    maker.run(lines.source(), {std::move(to_code), [](Index) { return codec::Effort::none; }, keep, memory});
     return made;
   }
   std::vector<bool> all(bool to_code) const { return std::vector<bool>(cut.slabs(), to_code); }
@@ -50,7 +51,7 @@ class Slabs : public testing::TestWithParam<std::tuple<Dtype, bool>> {
   const SteadyRows a{"A", std::make_unique<ViewedRows>(view), SteadyRows::Origin::memory};
   const Lines lines{a};
   const codec::Cut cut{"key", dtype, {shuffled(n, 1), shuffled(n, 2)}};
-  SlabMaker maker{lines, cut, "job"};
+  SlabMaker maker{cut, "job", by_columns};
   std::map<Index, Buffer> made;
 };
 
@@ -125,7 +126,7 @@ TEST_P(Slabs, AreNotAllGivenOutUntilTheWatchHasConfirmed) {
   const Lines its_lines(doubted);
   std::atomic<Index> count = 0;
   const SlabMaker::Pass pass{all(false), {}, [&](Index, Buffer) { ++count; }, kGiB};
-  EXPECT_THAT(capture([&] { SlabMaker(its_lines, cut, "job").run(pass); }).error().message,
+  EXPECT_THAT(capture([&] { SlabMaker(cut, "job", by_columns).run(its_lines.source(), pass); }).error().message,
               HasSubstr("changed while it was read"));
   EXPECT_LT(count, cut.slabs());
 }

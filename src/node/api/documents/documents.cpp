@@ -317,8 +317,10 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
                    {"takes_slabs", plan.takes_slabs}};
   if (plan.takes_slabs && plan.upload.has_coding())
     document["cut_sha256"] = to_hex(plan.upload.coding().cut_sha256());
-  if (plan.takes_slabs && plan.job.state() != pb::UPLOADING)
+  if (plan.takes_slabs && plan.job.state() != pb::UPLOADING) {
     document["cut_key"] = own_id(control::matrix_id_of(plan.job));
+    document["told_by_sum"] = plan.job.matrix_of().empty() && plan.job.matrix().fingerprint().empty();
+  }
   return document;
 }
 

@@ -1,0 +1,192 @@
+"""Rows that come in order, or from several senders, travel coded too, and are the same job as ever."""
+
+import subprocess
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import c_library as c
+import numpy as np
+import pytest
+from common import BAD_INPUT, TAKEN, NewCluster, new_id
+from tap import Tap
+from test_coded_uploads import ring, shuffled, slabs_in, system_of, tapping
+
+import farsolve
+from farsolve_lab import Cluster, program
+from farsolve_lab.system import Array
+
+pytestmark = pytest.mark.usefixtures("configured")
+
+N = 1800  # in strips of 504 rows, which are 9 raw parts and one slab each
+A, B = ring(N), np.cos(np.arange(N))
+
+
+@pytest.fixture
+def tap(cluster: Cluster, scratch: Path) -> Iterator[Tap]:
+    with tapping(cluster, scratch) as server:
+        yield server
+
+
+def assert_solves(a: Array, x: Array) -> None:
+    assert np.abs(a @ x - B).max() < 1e-12
+
+
+class Run:
+    """The senders of one matrix, and its commit."""
+
+    def __init__(self, client: farsolve.Client) -> None:
+        self.client, self.id = client, new_id()
+        self.name = client.begin(self.id)
+
+    def upload(self, a: Array, first: int, end: int, coding: farsolve.job.Coding = "coded") -> None:
+        self.client.upload(a[first:end], id=self.id, n=N, rows=slice(first, end), run=self.name,
+                           coding=coding)
+
+    def solve(self) -> Array:
+        return self.client.commit(self.id, B, run=self.name).result()
+
+
+@pytest.mark.parametrize("form", ["blocks", "iterator", "function"])
+def test_computed_rows_are_solved_from_far_fewer_bytes(tap: Tap, form: str) -> None:
+    a = shuffled(A) if form == "blocks" else A
+    given = {"blocks": farsolve.Blocks(lambda rows, cols: a[np.ix_(rows, cols)], N), "iterator": iter(a),
+             "function": lambda: np.array_split(a, 7)}[form]
+    job_id = new_id()
+    x = tap.client.solve(given, B, id=job_id, coding="coded")  # type: ignore[arg-type]
+    assert_solves(a, x)
+    assert len(slabs_in(tap.parts)) == len(tap.parts) and tap.bytes_of_parts < 0.6 * a.nbytes
+    assert np.array_equal(tap.client.solve(np.asfortranarray(a), B, id=job_id), x)
+
+
+def test_an_iterator_that_turns_out_to_be_noise_goes_raw_with_all_its_rows(tap: Tap) -> None:
+    n, random = 11_600, np.random.default_rng(1)
+    first = random.standard_normal((600, n))
+
+    def rows() -> Iterator[Array]:
+        yield first
+        assert passed.wait(120)
+        raise StopAsyncIteration
+
+    def look_at_part_0(path: str, body: bytes) -> str:
+        if "/matrix/0?" in path:
+            seen.append(body), passed.set()  # type: ignore[func-returns-value]
+        return path
+
+    seen: list[bytes] = []
+    passed, tap.redirect = threading.Event(), look_at_part_0
+    with pytest.raises(StopAsyncIteration):
+        tap.client.submit(rows(), np.ones(n), id=(job_id := new_id()))
+    assert seen[0] == first[:64].tobytes() and not slabs_in(tap.parts)
+    tap.client.attach(job_id).delete()
+
+
+@pytest.mark.parametrize("dtype", [float, complex])
+def test_the_workers_code_the_strips_that_senders_share_or_send_raw(tap: Tap, dtype: type) -> None:
+    a, run = ring(N, dtype), Run(tap.client)
+    run.upload(a, 1400, N)
+    run.upload(a, 0, 700)
+    run.upload(a, 700, 1400, "raw")
+    assert slabs_in(tap.parts)[0] == 0
+    x = run.solve()
+    assert_solves(a, x)
+    assert tap.cluster.status(run.id)["matrix"]["coded"]
+    assert np.array_equal(run.solve(), x)
+    assert np.array_equal(tap.client.solve(np.asfortranarray(a), B, id=run.id), x)
+    a[800, 3] = np.nextafter(a[800, 3].real, 0)
+    with pytest.raises(farsolve.Conflict):
+        tap.client.solve(a, B, id=run.id)
+
+
+@pytest.mark.parametrize("first, end, coding", [(100, 110, "raw"), (56, 168, "raw"), (0, 504, "coded")])
+def test_rows_that_come_twice_must_have_the_same_numbers(tap: Tap, first: int, end: int,
+                                                         coding: farsolve.job.Coding) -> None:
+    same, other, changed = Run(tap.client), Run(tap.client), A.copy()
+    changed[105, 1700] = np.nextafter(A[105, 1700], 0)
+    for run, a in (same, A), (other, changed):
+        run.upload(A, 0, N)
+        run.upload(a, first, end, coding)
+    assert_solves(A, same.solve())
+    with pytest.raises(farsolve.Conflict, match="different numbers"):
+        other.solve()
+
+
+def test_a_gap_is_named_and_a_repeated_sender_sends_only_what_is_missing(tap: Tap) -> None:
+    run = Run(tap.client)
+    run.upload(A, 0, 1008)
+    with pytest.raises(farsolve.Error, match="1008-1799"):
+        run.solve()
+    tap.parts.clear()
+    run.upload(A, 0, N)
+    assert slabs_in(tap.parts) == [2, 3] and len(tap.parts) == 2
+    assert_solves(A, run.solve())
+
+
+def test_only_other_numbers_after_the_commit_keep_it_from_being_repeated(cluster: Cluster,
+                                                                         scratch: Path) -> None:
+    system, job_id = system_of(scratch, A), new_id()
+    run = cluster.ask("begin", job_id)["run"]
+
+    def upload(file: Path) -> int:
+        return cluster.run("upload", file, id=job_id, n=N, run=run, coding="coded").code
+
+    assert upload(system.a) == 0
+    cluster.ask("commit", job_id, system.b, run=run)
+    assert upload(system.a) == TAKEN
+    cluster.ask("commit", job_id, system.b, run=run)
+    assert upload(system_of(scratch / "other", 2 * A).a) == TAKEN
+    assert cluster.run("commit", job_id, system.b, run=run).code == TAKEN
+    cluster.finish(job_id, system)
+
+
+def test_pipes_code_their_whole_strips_and_name_a_nan(cluster: Cluster, tap: Tap, scratch: Path) -> None:
+    system, job_id = system_of(scratch, A), new_id()
+    run = cluster.ask("begin", job_id)["run"]
+
+    def pipe(rows: Array, first: int) -> subprocess.CompletedProcess[bytes]:
+        return subprocess.run(
+            [program(), "upload", "/dev/stdin:dtype=float64,order=C", f"--id={job_id}", f"--n={N}",
+             f"--run={run}", f"--first-row={first}", "--coding=coded", "--via=tap"],
+            input=rows.tobytes(), capture_output=True, env={"FARSOLVE_CONFIG": str(tap.config)})
+
+    bad = A[:600].copy()
+    bad[300, 17] = np.nan
+    refused = pipe(bad, 0)
+    assert refused.returncode == BAD_INPUT and b"NaN at row 300, column 17" in refused.stderr
+    assert pipe(A[:700], 0).returncode == 0 and pipe(A[700:], 700).returncode == 0
+    assert slabs_in(tap.parts) == [0, 2, 3]
+    cluster.ask("commit", job_id, system.b, run=run)
+    cluster.finish(job_id, system)
+
+
+def filled(job_id: str, a: Array, order: int = c.ROW_MAJOR) -> tuple[c.Job, list[int]]:
+    job = c.Job(job_id, N, c.REAL)
+    job.set("coding", "coded")
+    return job, job.fill_from(a, order)
+
+
+def test_a_callback_is_asked_once_and_its_program_may_be_repeated(cluster: Cluster) -> None:
+    job_id = new_id()
+    job, asked = filled(job_id, A, c.COL_MAJOR)
+    x = job.solve(B)
+    assert_solves(A, x)
+    assert asked == list(range(N)) and cluster.status(job_id)["matrix"]["coded"]
+    assert np.array_equal(filled(job_id, A)[0].solve(B), x)
+    assert np.array_equal(farsolve.solve(A, B, id=job_id), x)
+    with pytest.raises(c.Refusal, match=f"^{c.CONFLICT}"):
+        filled(job_id, 2 * A)[0].solve(B)
+
+
+def test_flushed_slabs_outlive_a_site_and_a_callback_is_asked_again_for_lost_ones(
+        new_cluster: NewCluster, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster = new_cluster(workers=8)
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    run = Run(farsolve.Client(cluster.config))
+    run.upload(A, 0, 700), run.upload(A, 700, N)  # type: ignore[func-returns-value]
+    job, asked = filled("job", A)
+    job.flush()
+    cluster.request("POST", f"/v1/jobs/job/abort?upload={cluster.status('job')['uploads'][0]['upload']}")
+    assert_solves(A, job.solve(B))
+    assert len(asked) == 2 * N
+    cluster.wipe(*cluster.workers(cluster.sites()[0]))
+    assert_solves(A, run.solve())
