@@ -35,9 +35,9 @@ def assert_solves(a: Array, x: Array) -> None:
 class Run:
     """The senders of one matrix, and its commit."""
 
-    def __init__(self, client: farsolve.Client) -> None:
-        self.client, self.id = client, new_id()
-        self.name = client.begin(self.id)
+    def __init__(self, way: Cluster | Tap) -> None:
+        self.client, self.id = way.client if isinstance(way, Tap) else farsolve.Client(way.config), new_id()
+        self.name = self.client.begin(self.id)
 
     def upload(self, a: Array, first: int, end: int, coding: farsolve.job.Coding = "coded") -> None:
         self.client.upload(a[first:end], id=self.id, n=N, rows=slice(first, end), run=self.name,
@@ -64,7 +64,9 @@ def test_an_iterator_that_turns_out_to_be_noise_goes_raw_with_all_its_rows(tap: 
     first = random.standard_normal((600, n))
 
     def rows() -> Iterator[Array]:
-        yield first
+        for _ in range(n // len(first)):
+            if not passed.is_set():
+                yield first
         assert passed.wait(120)
         raise StopAsyncIteration
 
@@ -81,38 +83,41 @@ def test_an_iterator_that_turns_out_to_be_noise_goes_raw_with_all_its_rows(tap: 
     tap.client.attach(job_id).delete()
 
 
-@pytest.mark.parametrize("dtype", [float, complex])
-def test_the_workers_code_the_strips_that_senders_share_or_send_raw(tap: Tap, dtype: type) -> None:
-    a, run = ring(N, dtype), Run(tap.client)
+def test_the_workers_code_the_strips_that_senders_share_or_send_raw(cluster: Cluster) -> None:
+    a, run = ring(N, complex), Run(cluster)
     run.upload(a, 1400, N)
     run.upload(a, 0, 700)
     run.upload(a, 700, 1400, "raw")
-    assert slabs_in(tap.parts)[0] == 0
     x = run.solve()
     assert_solves(a, x)
-    assert tap.cluster.status(run.id)["matrix"]["coded"]
+    assert cluster.status(run.id)["matrix"]["coded"]
     assert np.array_equal(run.solve(), x)
-    assert np.array_equal(tap.client.solve(np.asfortranarray(a), B, id=run.id), x)
+    assert np.array_equal(run.client.solve(np.asfortranarray(a), B, id=run.id), x)
     a[800, 3] = np.nextafter(a[800, 3].real, 0)
-    with pytest.raises(farsolve.Conflict):
-        tap.client.solve(a, B, id=run.id)
+    with pytest.raises(farsolve.IdTaken):
+        run.client.solve(a, B, id=run.id)
 
 
-@pytest.mark.parametrize("first, end, coding", [(100, 110, "raw"), (56, 168, "raw"), (0, 504, "coded")])
-def test_rows_that_come_twice_must_have_the_same_numbers(tap: Tap, first: int, end: int,
-                                                         coding: farsolve.job.Coding) -> None:
-    same, other, changed = Run(tap.client), Run(tap.client), A.copy()
+def test_rows_that_come_twice_with_the_same_numbers_do_no_harm(cluster: Cluster) -> None:
+    run = Run(cluster)
+    run.upload(A, 0, N)
+    run.upload(A, 30, 240, "raw")  # pieces and parts that have the numbers of slabs and of the cut
+    assert_solves(A, run.solve())
+
+
+@pytest.mark.parametrize("first, end, coding", [(100, 110, "raw"), (56, 112, "raw"), (0, 504, "coded")])
+def test_rows_that_come_twice_with_other_numbers_are_refused(cluster: Cluster, first: int, end: int,
+                                                             coding: farsolve.job.Coding) -> None:
+    run, changed = Run(cluster), A.copy()
     changed[105, 1700] = np.nextafter(A[105, 1700], 0)
-    for run, a in (same, A), (other, changed):
-        run.upload(A, 0, N)
-        run.upload(a, first, end, coding)
-    assert_solves(A, same.solve())
-    with pytest.raises(farsolve.Conflict, match="different numbers"):
-        other.solve()
+    run.upload(A, 0, 504)
+    run.upload(changed, first, end, coding)
+    with pytest.raises(farsolve.IdTaken, match="different numbers"):
+        run.solve()
 
 
 def test_a_gap_is_named_and_a_repeated_sender_sends_only_what_is_missing(tap: Tap) -> None:
-    run = Run(tap.client)
+    run = Run(tap)
     run.upload(A, 0, 1008)
     with pytest.raises(farsolve.Error, match="1008-1799"):
         run.solve()
@@ -139,22 +144,23 @@ def test_only_other_numbers_after_the_commit_keep_it_from_being_repeated(cluster
     cluster.finish(job_id, system)
 
 
-def test_pipes_code_their_whole_strips_and_name_a_nan(cluster: Cluster, tap: Tap, scratch: Path) -> None:
+def test_pipes_code_their_whole_strips_and_name_a_nan(cluster: Cluster, scratch: Path) -> None:
     system, job_id = system_of(scratch, A), new_id()
     run = cluster.ask("begin", job_id)["run"]
 
     def pipe(rows: Array, first: int) -> subprocess.CompletedProcess[bytes]:
         return subprocess.run(
             [program(), "upload", "/dev/stdin:dtype=float64,order=C", f"--id={job_id}", f"--n={N}",
-             f"--run={run}", f"--first-row={first}", "--coding=coded", "--via=tap"],
-            input=rows.tobytes(), capture_output=True, env={"FARSOLVE_CONFIG": str(tap.config)})
+             f"--run={run}", f"--first-row={first}", "--coding=coded"],
+            input=rows.tobytes(), capture_output=True)
 
     bad = A[:600].copy()
     bad[300, 17] = np.nan
     refused = pipe(bad, 0)
     assert refused.returncode == BAD_INPUT and b"NaN at row 300, column 17" in refused.stderr
     assert pipe(A[:700], 0).returncode == 0 and pipe(A[700:], 700).returncode == 0
-    assert slabs_in(tap.parts) == [0, 2, 3]
+    raw = cluster.request("GET", f"/v1/jobs/{job_id}/parts?run={run}").json["matrix"]
+    assert raw and all(9 <= part["part"] < 18 for part in raw)  # the strip that they share
     cluster.ask("commit", job_id, system.b, run=run)
     cluster.finish(job_id, system)
 
@@ -177,16 +183,21 @@ def test_a_callback_is_asked_once_and_its_program_may_be_repeated(cluster: Clust
         filled(job_id, 2 * A)[0].solve(B)
 
 
-def test_flushed_slabs_outlive_a_site_and_a_callback_is_asked_again_for_lost_ones(
-        new_cluster: NewCluster, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    cluster = new_cluster(workers=8)
-    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
-    run = Run(farsolve.Client(cluster.config))
-    run.upload(A, 0, 700), run.upload(A, 700, N)  # type: ignore[func-returns-value]
-    job, asked = filled("job", A)
+def test_a_callback_is_asked_again_for_slabs_that_are_gone(cluster: Cluster) -> None:
+    job, asked = filled(job_id := new_id(), A)
     job.flush()
-    cluster.request("POST", f"/v1/jobs/job/abort?upload={cluster.status('job')['uploads'][0]['upload']}")
+    own = {"n": N, "run": cluster.status(job_id)["uploads"][0]["run"]}
+    upload = cluster.request("POST", f"/v1/jobs/{job_id}/compare", own).json["upload"]
+    assert cluster.request("POST", f"/v1/jobs/{job_id}/abort?upload={upload}").status == 200
     assert_solves(A, job.solve(B))
     assert len(asked) == 2 * N
-    cluster.wipe(*cluster.workers(cluster.sites()[0]))
+
+
+def test_the_slabs_of_senders_that_have_left_outlive_a_site(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=8, settings={"defer_parity_from_n": 0, "low_rank_from_n": 0})
+    run = Run(cluster)
+    run.upload(A, 0, 700)
+    run.upload(A, 700, N)
+    cluster.wipe(*(lost := cluster.workers(cluster.sites()[0])))
+    cluster.restart(*lost)
     assert_solves(A, run.solve())

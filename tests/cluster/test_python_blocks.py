@@ -111,3 +111,9 @@ def test_wrong_arguments_are_refused() -> None:
     for way in WAYS.values():
         with pytest.raises(farsolve.InvalidInput):
             way(farsolve.Blocks(identity, 3), np.ones(4))
+
+
+def test_a_block_that_is_turned_is_refused_here_too() -> None:
+    a = np.triu(np.ones((40, 40)))
+    with pytest.raises(farsolve.InvalidInput, match="has the shape"):
+        farsolve.solve(farsolve.Blocks(lambda rows, cols: a[np.ix_(rows, cols)].T, 40), a[0], here=True)

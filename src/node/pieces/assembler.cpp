@@ -296,10 +296,12 @@ void Assembler::stage(const UploadKey& upload, const std::vector<PieceRecord>& r
 void Assembler::store_if_other_version(const UploadKey& upload, Index part,
                                        const std::vector<PieceRecord>& records) {
   const auto stored = store_.whole_copy_of(upload.bucket(), part);
-  if (!stored) return;
+  // A slab or the cut may have that number too. Beside those, pieces have parity anyway.
+  if (!stored || stored->digest.size() != store::kDigestSize) return;
   const auto permit = memory_.acquire(std::max(upload.parts.size(part), kLeastPartCost));
   const Result<Buffer> earlier = matrix::read_part(store_, upload.parts, *stored);
   if (!earlier) throw Failure({Code::unavailable, earlier.error().message});
+  if (earlier->size() != upload.parts.size(part)) return;
   Buffer bytes;
   Digest digest;
   offload(Lane::io, [&] {
