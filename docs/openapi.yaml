@@ -587,6 +587,7 @@ paths:
         run has been used for two matrices, and every later commit without digests fails too. What the cache has dropped does not agree.
       parameters:
         - {$ref: "#/components/parameters/input"}
+        - {name: cut, in: query, description: "The SHA-256 of a cut. The share's parts are then its slabs, and their digests are their sums.", schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Share"}
       responses:
         "200": {$ref: "#/components/responses/Acknowledgement"}
@@ -620,7 +621,7 @@ paths:
                 type: object
                 properties:
                   parts_left: {type: integer}
-                  matrix_parts: {type: array, items: {type: string}, description: "For the commit, unless the job has had one."}
+                  matrix_parts: {type: array, items: {type: string}, description: "For the commit, unless the job has had one or the matrix is coded."}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/commit:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -1283,6 +1284,7 @@ components:
         takes_slabs: {type: boolean, description: "A may come coded. False before an upgrade is finished, after pieces, and for a job that was committed with raw parts."}
         cut_sha256: {type: string, description: "Only if the run's upload, or the committed job, has a cut."}
         cut_key: {type: string, description: "Only for a committed job that has a cut: the id under which its matrix came, which our clients make the cut's key. With it they can make a lost cut again."}
+        told_by_sum: {type: boolean, description: "Likewise: the job has no fingerprint, so a repetition is best compared by its matrix_sum, with any cut of that key."}
         job: {$ref: "#/components/schemas/Job"}
         n: {type: integer}
         dtype: {$ref: "#/components/schemas/Dtype"}

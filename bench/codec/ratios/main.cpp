@@ -109,6 +109,16 @@ void time_strip(const Matrix& a, Indices rows, const Order& cols, Effort effort)
              seconds[0] / gb, seconds[1] / gb, seconds[2] / gb, seconds[3] / gb);
 }
 
+void print_sampled_bits(const Matrix& a, const Ordering& ordering, const Options& options) {
+  const examples::Noise noise(options.seed);
+  const Index tiles_per_strip = a.cheap_blocks ? 1 : 32;
+  std::vector<double> bits;
+  for (Index k = 0; std::ssize(bits) < options.tiles; ++k)
+    sample_tiles(a, random_cluster(ordering.rows, noise, k), ordering.cols, tiles_per_strip, noise.branch(k),
+                 options.effort(), bits);
+  print_bits(bits, tiles_per_strip);
+}
+
 void measure_whole(const Matrix& a, const Options& options) {
   double reading_s = 0;
   const Matrix timed(a.n, a.type, a.cheap_blocks, [&](Indices rows, Indices cols, std::span<double> out) {
@@ -117,37 +127,22 @@ void measure_whole(const Matrix& a, const Options& options) {
   Ordering ordering{Order::natural(a.n), Order::natural(a.n)};
   const double seconds = options.natural ? 0 : cpu_s_of([&] { ordering = find_ordering(timed, one_thread); });
   const examples::Noise noise(options.seed);
-  const Index tiles_per_strip = a.cheap_blocks ? 1 : 32;
-  std::vector<double> bits;
-  for (Index k = 0; std::ssize(bits) < options.tiles; ++k)
-    sample_tiles(a, random_cluster(ordering.rows, noise, k), ordering.cols, tiles_per_strip, noise.branch(k),
-                 options.effort(), bits);
-  print_bits(bits, tiles_per_strip);
+  print_sampled_bits(a, ordering, options);
   fmt::print("; order {:.1f} CPU-s, {:.1f} bytes a column", seconds - reading_s,
              double(ordering.cols.encode().size()) / double(a.n));
   if (!options.untimed)
     time_strip(a, random_cluster(ordering.rows, noise, 0), ordering.cols, options.effort());
 }
 
-// As a sender that holds only so many consecutive rows at a time.
+// As senders whose first has only so many rows, from the top.
 void measure_piped(const Matrix& a, const Options& options) {
-  constexpr Index kTilesPerStrip = 32;
-  const Order all = Order::natural(a.n);
   const Index held = std::min(options.piped_rows, a.n);
-  const examples::Noise noise(options.seed);
-  std::vector<double> bits, numbers(held * a.n * numbers_per_entry(a.type));
-  double seconds = 0, gb = 0;
-  for (Index k = 0; std::ssize(bits) < options.tiles; ++k) {
-    a.read(all.members().subspan(noise.below(k, a.n - held + 1), held), all.members(), numbers);
-    const EntriesInMemory entries(numbers, a.n, a.type);
-    const double start = thread_cpu_s();
-    const Ordering ordering = find_ordering(entries, one_thread);
-    seconds += thread_cpu_s() - start, gb += 8e-9 * double(numbers.size());
-    sample_tiles(entries, random_cluster(ordering.rows, noise, k), ordering.cols, kTilesPerStrip,
-                 noise.branch(k), options.effort(), bits);
-  }
-  print_bits(bits, kTilesPerStrip);
-  fmt::print("; order {:.2f} CPU-s per GB", seconds / gb);
+  const Matrix top(a.n, a.type, a.cheap_blocks, [&](Indices rows, Indices cols, std::span<double> out) {
+    std::vector<Index> own;
+    for (const Index i : rows) own.push_back(i * held / a.n);
+    a.read(own, cols, out);
+  });
+  print_sampled_bits(a, {strips_of_parts(a.n, a.type), order_of_columns(top, one_thread)}, options);
 }
 
 void measure(const std::string& name, const Options& options) {
@@ -173,7 +168,8 @@ int main(int argc, char** argv) {
   app.add_option("--tiles", options.tiles, "how many to sample")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  app.add_option("--piped", options.piped_rows, "order only within so many consecutive rows");
+  app.add_option("--piped", options.piped_rows,
+                 "keep the rows' order, and find the columns' from so many rows");
   app.add_flag("--shuffle", options.shuffle, "number the rows and the columns at random");
   app.add_flag("--transpose", options.transpose, "as a sender that holds A by columns");
   app.add_flag("--natural", options.natural, "keep the user's order");

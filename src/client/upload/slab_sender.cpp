@@ -45,7 +45,9 @@ class SlabSender::Outbox {
 
   SendQueue& strips() { return strips_; }
   void drain() { strips_.drain(), queue_.drain(); }
-  bool has_refused() const { return std::ranges::any_of(states_, [](const auto& state) { return state == State::refused; }); }
+  bool has_refused() const {
+    return std::ranges::any_of(states_, [](const auto& state) { return state == State::refused; });
+  }
 
  private:
   enum class State : char { due, on_its_way, refused, done };

@@ -10,8 +10,8 @@ namespace farsolve::client {
 // Its calls throw Failure, and come from one thread at a time.
 class StripUpload {
  public:
-  // `shape` opens the upload, which stops being rereadable if it is coded. `on_done` hears of raw bytes that are stored,
-  // from any thread.
+  // `shape` opens the upload, which stops being rereadable if it is coded. `on_done` hears of raw bytes that
+  // are stored, from any thread.
   StripUpload(Failover& cluster, const std::string& id, Json shape, Coding coding,
               std::function<void(const std::string&)> on_waiting, std::function<void(Bytes)> on_done);
 

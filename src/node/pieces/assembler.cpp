@@ -297,7 +297,7 @@ void Assembler::store_if_other_version(const UploadKey& upload, Index part,
                                        const std::vector<PieceRecord>& records) {
   const auto stored = store_.whole_copy_of(upload.bucket(), part);
   // A slab or the cut may have that number too. Beside those, pieces have parity anyway.
-  if (!stored || stored->digest.size() != store::kDigestSize) return;
+  if (!stored || stored->digest.size() != PieceRecord::kDigestSize) return;
   const auto permit = memory_.acquire(std::max(upload.parts.size(part), kLeastPartCost));
   const Result<Buffer> earlier = matrix::read_part(store_, upload.parts, *stored);
   if (!earlier) throw Failure({Code::unavailable, earlier.error().message});

@@ -126,8 +126,9 @@ TEST_P(Slabs, AreNotAllGivenOutUntilTheWatchHasConfirmed) {
   const Lines its_lines(doubted);
   std::atomic<Index> count = 0;
   const SlabMaker::Pass pass{all(false), {}, [&](Index, Buffer) { ++count; }, kGiB};
-  EXPECT_THAT(capture([&] { SlabMaker(cut, "job", by_columns).run(its_lines.source(), pass); }).error().message,
-              HasSubstr("changed while it was read"));
+  EXPECT_THAT(
+      capture([&] { SlabMaker(cut, "job", by_columns).run(its_lines.source(), pass); }).error().message,
+      HasSubstr("changed while it was read"));
   EXPECT_LT(count, cut.slabs());
 }
 
