@@ -84,6 +84,32 @@ FARSOLVE_TARGET void get_plain(BitReader& from, const Small* symbols, const Smal
   from.at = at;
 }
 
+// Sixteen symbols mostly fit in one store. A product gives the places of four ones.
+FARSOLVE_TARGET void put_unary(const Small* symbols, Index count, BitWriter& to) {
+  constexpr Word kOnes = 0x0001000100010001;
+  BitWriter out = to;
+  Index j = 0;
+  for (; j + 16 <= count; j += 16) {
+    Words ones = {};
+    Word width = 0;
+#pragma GCC unroll 4
+    for (Index q = 0; q < 16; q += 4) {
+      const Word ends = (load<Word>(symbols + j + q) + kOnes + width) * kOnes;
+      ones |= Words(_mm256_sllv_epi64(_mm256_set1_epi64x(1),
+                                      _mm256_cvtepu16_epi64(_mm_cvtsi64_si128(std::int64_t(ends)))));
+      width = ends >> 48;
+    }
+    if (width > kShortField) [[unlikely]] {
+      for (Index k = j; k < j + 16; ++k) out.put_unary(symbols[k]);
+      continue;
+    }
+    const __m128i pairs = _mm256_castsi256_si128(__m256i(ones)) | _mm256_extracti128_si256(__m256i(ones), 1);
+    out.put_short(Word(pairs[0] | pairs[1]) >> 1, width);
+  }
+  for (; j < count; ++j) out.put_unary(symbols[j]);
+  to = out;
+}
+
 // Where four fields fit in one store, as they mostly do, a vector joins them.
 FARSOLVE_TARGET void put_plain(const Word* integers, const Small* widths, Index padded, BitWriter& to) {
   BitWriter out = to;

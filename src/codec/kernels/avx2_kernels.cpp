@@ -28,7 +28,7 @@ const farsolve::codec::Kernels* farsolve::codec::avx2_kernels() {
 #ifdef __x86_64__
   static constexpr Kernels kKernels = {
       "avx2",          multiply,        subtract,        avx2::exponents, loops::differences,
-      loops::restore,  avx2::lengths,   avx2::symbols,   loops::widths,   loops::put_unary,
+      loops::restore,  avx2::lengths,   avx2::symbols,   loops::widths,   avx2::put_unary,
       avx2::put_plain, avx2::get_plain, loops::find_ones};
   if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("bmi2"))
     return &kKernels;

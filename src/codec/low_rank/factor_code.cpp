@@ -81,8 +81,12 @@ FARSOLVE_VECTORIZED void round_to_steps(double* __restrict x, Index count, int s
     const double steps = x[j] * two_to(-step);
     const Word keep = -Word(biased_exponent(steps) < kExponentBias + 62);
     const double finite = std::bit_cast<double>(bits_of(steps) & keep);
-    const auto whole = std::int64_t(finite + std::copysign(0.49999999999999994, finite));
-    x[j] = double(whole) * two_to(step), integers[j] = zigzag(whole);
+    // AVX2 converts no double to an integer of 64 bits. These sums round it, and hold each half in their
+    // bits.
+    constexpr double kHigh = 0x1.8p84, kLow = 0x1.8p52;
+    const double high = finite + kHigh, low = (finite - (high - kHigh)) + kLow;
+    integers[j] = zigzag(((bits_of(high) - bits_of(kHigh)) << 32) + (bits_of(low) - bits_of(kLow)));
+    x[j] = ((high - kHigh) + (low - kLow)) * two_to(step);
   }
 }
 

@@ -47,8 +47,14 @@ FARSOLVE_VECTORIZED Sums sum_logarithms(const double* rest, const double* last_p
 
 FARSOLVE_VECTORIZED Index place_of_largest(const double* x, Index count) {
   std::int64_t best = 0;
-  for (Index j = 0; j < count; ++j)
-    best = std::max(best, std::int64_t(bits_of(x[j]) & 0x7fffffffffff0000) | j);
+  const auto key = [&](Index j) { return std::int64_t(bits_of(x[j]) & 0x7fffffffffff0000) | j; };
+  // Four at a time, since AVX2 takes two steps for a maximum, and each waits for the last.
+  const Index quarter = count / 32 * 8;
+  for (Index j = 0; j < quarter; ++j) {
+    const std::int64_t a = key(j), b = key(j + quarter), c = key(j + 2 * quarter), d = key(j + 3 * quarter);
+    best = std::max(best, std::max(std::max(a, b), std::max(c, d)));
+  }
+  for (Index j = 4 * quarter; j < count; ++j) best = std::max(best, key(j));
   return best & 0xffff;
 }
 

@@ -34,9 +34,14 @@ FARSOLVE_VECTORIZED void add_moduli(const double* __restrict x, double weight, I
 }
 
 FARSOLVE_VECTORIZED double sum_moduli(const double* x, const double* weights, Index count) {
+  // Four vectors, so that no addition waits for the last.
+  const Index quarter = count / 32 * 8;
+  const auto term = [&](Index j) { return std::abs(x[j]) * weights[j]; };
   double sum = 0;
 #pragma omp simd reduction(+ : sum)
-  for (Index j = 0; j < count; ++j) sum += std::abs(x[j]) * weights[j];
+  for (Index j = 0; j < quarter; ++j)
+    sum += (term(j) + term(j + quarter)) + (term(j + 2 * quarter) + term(j + 3 * quarter));
+  for (Index j = 4 * quarter; j < count; ++j) sum += term(j);
   return sum;
 }
 

@@ -15,18 +15,28 @@ namespace {
 void store_far(double* to, const double* from) {
   _mm_stream_si64(reinterpret_cast<long long*>(to), std::bit_cast<long long>(*from));
 }
+void store_far(double* aligned, const double* first, const double* second) {
+  _mm_stream_pd(aligned, _mm_loadh_pd(_mm_load_sd(first), second));
+}
 void finish_far_stores() { _mm_sfence(); }
 #else
 void store_far(double* to, const double* from) { std::memcpy(to, from, sizeof(double)); }
+void store_far(double* to, const double* first, const double* second) {
+  store_far(to, first), store_far(to + 1, second);
+}
 void finish_far_stores() {}
 #endif
 
-template <Index kParts>
-void gather(const double* row, const std::int32_t* places, Index count, double* out) {
-  for (Index k = 0; k < count; ++k) {
-    for (Index part = 0; part < kParts; ++part)
-      store_far(out + k * kParts + part, row + places[k] * kParts + part);
-  }
+void gather_real(const double* row, const std::int32_t* places, Index count, double* out) {
+  Index k = reinterpret_cast<std::uintptr_t>(out) / sizeof(double) % 2;
+  if (k > 0) store_far(out, row + places[0]);
+#pragma GCC unroll 4
+  for (; k + 2 <= count; k += 2) store_far(out + k, row + places[k], row + places[k + 1]);
+  if (k < count) store_far(out + k, row + places[k]);
+}
+
+void gather_complex(const double* row, const std::int32_t* places, Index count, double* out) {
+  for (Index k = 0; k < count; ++k) store_far(out + 2 * k, row + 2 * places[k], row + 2 * places[k] + 1);
 }
 
 }  // namespace
@@ -53,8 +63,8 @@ void Strip::put_row(Index i, std::span<const double> row) {
   require(i >= 0 && i < rows_ && std::ssize(row) == cols_.size() * parts_, "it is a row of the strip");
   for (Index cluster = 0; cluster < cols_.clusters(); ++cluster) {
     const Tile tile = room_of(cluster);
-    (parts_ == 1 ? gather<1> : gather<2>)(row.data(), &members_[cols_.start(cluster)], tile.shape.cols,
-                                          tile[i]);
+    (parts_ == 1 ? gather_real : gather_complex)(row.data(), &members_[cols_.start(cluster)], tile.shape.cols,
+                                                 tile[i]);
   }
   finish_far_stores();
 }

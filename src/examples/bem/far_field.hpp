@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <bit>
+#include <cstdint>
 #include <vector>
 
 #include "examples/bem/mesh.hpp"
@@ -16,8 +18,14 @@ struct Influence {
   [[gnu::always_inline]] static Influence of(const Kelvin::Integrals& integrals, bool supported, Vec given) {
     const auto& [g, h] = integrals;
     const Tensor if_supported = -1 * g;
-    const auto pick = [supported](Vec one, Vec other) {
-      return Vec{supported ? one.x : other.x, supported ? one.y : other.y, supported ? one.z : other.z};
+    // By their bits. Given a branch, the compiler moves the arithmetic into it, and AVX2 has no masks for
+    // that.
+    const auto either = [mask = -std::uint64_t(supported)](double one, double other) {
+      return std::bit_cast<double>((std::bit_cast<std::uint64_t>(one) & mask) |
+                                   (std::bit_cast<std::uint64_t>(other) & ~mask));
+    };
+    const auto pick = [&](Vec one, Vec other) {
+      return Vec{either(one.x, other.x), either(one.y, other.y), either(one.z, other.z)};
     };
     return {{pick(if_supported.x, h.x), pick(if_supported.y, h.y), pick(if_supported.z, h.z)},
             pick(-1 * (h * given), g * given),
