@@ -111,8 +111,7 @@ int farsolve_flush(farsolve_job job);
  *                one, or under a name of your own, only those of its own handle
  *   method       auto, low-rank or dense
  *   precision    auto or fp64
- *   coding       auto, raw or coded: whether a whole A, or the whole rows of a callback, travel in fewer bytes,
- *                losing no bit
+ *   coding       auto, raw or coded: whether A, whole or from a callback, travels in fewer bytes
  *   panel_width  columns per step; by default the service chooses
  *   transpose    N for A x = b, T for A^T x = b, or C for A^H x = b
  *   entry_error  the relative error of the entries of A and b, such as 1.2e-7 if they were floats
