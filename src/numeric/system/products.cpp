@@ -14,12 +14,6 @@ namespace {
 // An entry of R·A that underflows is then at most 2⁻⁵⁰⁰ of its column's largest.
 constexpr int kMaxOrdinaryColExponent = 500;
 
-template <class T>
-struct Sums {
-  T with_signs = 0;
-  RealOf<T> absolute = 0;
-};
-
 // The wide kernel packs so many rows at a time, which then stay in the cache.
 constexpr Index kWideRows = 128;
 
@@ -124,7 +118,7 @@ void multiply_in_tiles(std::span<const ScaledRow> rows, std::span<const double* 
   }
 }
 
-FARSOLVE_VECTORIZED Sums<Complex> dot(const Complex* a, double scale, const Complex* x, Index count) {
+FARSOLVE_VECTORIZED RoundedSums<Complex> dot(const Complex* a, double scale, const Complex* x, Index count) {
   constexpr Index kSums = 32;
   double real[kSums] = {}, imaginary[kSums] = {}, absolute[kSums] = {};
   for (Index first = 0; first < count; first += kSums) {
@@ -153,8 +147,8 @@ void multiply_by_few(Index n, std::span<const StoredRow<E>> rows, std::span<cons
     for (Index i = 0; i < sums.rows; ++i) {
       for (Index first = 0; first < n; first += kRun) {
         for (Index k = 0; k < sums.cols; ++k) {
-          const Sums<E> run = dot(rows[i].entries + first, power_of_two(rows[i].exponent), columns[k] + first,
-                                  std::min(kRun, n - first));
+          const RoundedSums<E> run = dot(rows[i].entries + first, power_of_two(rows[i].exponent),
+                                         columns[k] + first, std::min(kRun, n - first));
           sums(i, k).with_signs += run.with_signs;
           sums(i, k).absolute += run.absolute;
         }
@@ -234,15 +228,15 @@ class Product {
     return {block.row(row.second).data(), scaling_.row_exponents[first_row + row.second]};
   }
 
+  template <class Sums = RowSums<E>>
   void fill(std::span<const Place> rows, std::span<const Place> columns, const auto& kernel) const {
     if (rows.empty() || columns.empty()) return;
     std::vector<StoredRow<E>> stored;
     std::vector<const E*> starts;
     for (const Place& row : rows) stored.push_back(row_at(row));
     for (const auto& [x, k] : columns) starts.push_back(xs_[x].column(k));
-    std::vector<RowSums<E>> sums(rows.size() * columns.size());
-    kernel(stored, starts,
-           View<RowSums<E>>{sums.data(), std::ssize(rows), std::ssize(columns), std::ssize(rows)});
+    std::vector<Sums> sums(rows.size() * columns.size());
+    kernel(stored, starts, View<Sums>{sums.data(), std::ssize(rows), std::ssize(columns), std::ssize(rows)});
     auto sum = sums.begin();
     for (const auto& [x, k] : columns) {
       for (const auto& [b, i] : rows) {
@@ -255,15 +249,16 @@ class Product {
 
   void fill_wide(std::span<const Place> rows, std::span<const Place> columns, bool only_signed) const {
     Places lost_rows, lost_columns;
-    fill(rows, columns, [&](const auto& stored, const auto& starts, View<RowSums<E>> sums) {
-      const OutOfRange lost = multiply_wide<E>(scaling_.col_exponents, stored, starts, sums, only_signed);
-      for (std::size_t i = 0; i < rows.size(); ++i) {
-        if (lost.rows[i]) lost_rows.push_back(rows[i]);
-      }
-      for (std::size_t k = 0; k < columns.size(); ++k) {
-        if (lost.columns[k]) lost_columns.push_back(columns[k]);
-      }
-    });
+    fill<RoundedSums<E>>(
+        rows, columns, [&](const auto& stored, const auto& starts, View<RoundedSums<E>> sums) {
+          const OutOfRange lost = multiply_wide<E>(scaling_.col_exponents, stored, starts, sums, only_signed);
+          for (std::size_t i = 0; i < rows.size(); ++i) {
+            if (lost.rows[i]) lost_rows.push_back(rows[i]);
+          }
+          for (std::size_t k = 0; k < columns.size(); ++k) {
+            if (lost.columns[k]) lost_columns.push_back(columns[k]);
+          }
+        });
     fill(lost_rows, columns, std::bind_front(multiply_by_few<E>, n_));
     fill(rows, lost_columns, std::bind_front(multiply_by_few<E>, n_));
   }

@@ -172,7 +172,7 @@ class WideProduct {
     }
   }
 
-  OutOfRange run(View<RowSums<E>> out) {
+  OutOfRange run(View<RoundedSums<E>> out) {
     const Index n = std::ssize(col_exponents_), tiles = ceil_div(width_, kTileColumns);
     for (Index first = 0; first < n; first += kRun / kReals) {
       const Index entries = std::min(kRun / kReals, n - first);
@@ -184,7 +184,7 @@ class WideProduct {
       for (Index i = 0; i < out.rows; ++i) {
         const auto part = [&](Index p) {
           const Index place = (k * kReals + p) * kPanelRows + i % kPanelRows;
-          return Wide(sums_(place, i / kPanelRows)) + remainders_(place, i / kPanelRows);
+          return sums_(place, i / kPanelRows) + remainders_(place, i / kPanelRows);
         };
         if constexpr (kReals == 1) out(i, k).with_signs = part(0);
         if constexpr (kReals == 2) out(i, k).with_signs = {part(0), part(1)};
@@ -267,14 +267,14 @@ class WideProduct {
 
 template <Entry E>
 OutOfRange multiply_wide(std::span<const int> col_exponents, std::span<const StoredRow<E>> rows,
-                         std::span<const E* const> columns, View<RowSums<E>> sums, bool only_signed) {
+                         std::span<const E* const> columns, View<RoundedSums<E>> sums, bool only_signed) {
   return avx512_kernels() ? WideProduct<E, 64>(col_exponents, rows, columns, only_signed).run(sums)
                           : WideProduct<E, 32>(col_exponents, rows, columns, only_signed).run(sums);
 }
 
 #define INSTANTIATE(E)                                                                      \
   template OutOfRange multiply_wide<E>(std::span<const int>, std::span<const StoredRow<E>>, \
-                                       std::span<const E* const>, View<RowSums<E>>, bool);
+                                       std::span<const E* const>, View<RoundedSums<E>>, bool);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

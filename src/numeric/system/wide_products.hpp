@@ -20,6 +20,13 @@ struct RowSums {
   Wide absolute = 0;
 };
 
+// The same, once they have been rounded.
+template <Entry E>
+struct RoundedSums {
+  E with_signs = 0;
+  double absolute = 0;
+};
+
 // An absolute sum of multiply_wide() is never above the true one, and at most this part below it.
 inline constexpr double kAbsoluteSumSlack = 0x1p-14;
 
@@ -32,6 +39,6 @@ struct OutOfRange {
 // All exponents must be ordinary.
 template <Entry E>
 OutOfRange multiply_wide(std::span<const int> col_exponents, std::span<const StoredRow<E>> rows,
-                         std::span<const E* const> columns, View<RowSums<E>> sums, bool only_signed);
+                         std::span<const E* const> columns, View<RoundedSums<E>> sums, bool only_signed);
 
 }  // namespace farsolve::numeric
