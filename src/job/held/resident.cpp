@@ -29,6 +29,8 @@ constexpr double kMostFlops = 1.5e12;
 // One thread reads all the factors for a single right-hand side.
 constexpr Bytes kMostFactorBytes = kGiB;
 constexpr Bytes kOverhead = 4 * kMiB;  // which also bounds the number of tiny ones
+// From here on, FP32 factors gain less than two digits a step.
+constexpr double kConditionForFp64 = 1e6;
 constexpr Index kPanelWidth = 256;
 constexpr Index kRowsInTask = 256;
 constexpr Index kPartsFetchedAtOnce = 6;
@@ -213,6 +215,11 @@ Bytes resident_size(const pb::Job& job, pb::Precision precision) {
   return kOverhead + job.n() * job.n() * entry_bytes(job.matrix().dtype()) + factor_size(job, precision);
 }
 
+bool is_served_by_fp32(const pb::Job& job) {
+  return job.attempts().rbegin()->precision() != pb::FP64 &&
+         job.accuracy().condition_estimate() <= kConditionForFp64;
+}
+
 // A computed matrix is what most workers make of it, which one alone cannot tell.
 bool is_worth_residence(const pb::Job& job, pb::Precision precision, Index threads) {
   const double flops = 2.0 / 3 * std::pow(job.n(), 3) * double(products_per_entry(job.matrix().dtype())) *
@@ -249,11 +256,21 @@ HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Preci
     numeric::RemoteSystem<E> system = system_of<T>(a, scaling, lu, threads);
     run_in_fibers(system);
     system.seed = seed_of(job);
-    const HeldSystem answer = held_system<E>(services, described,
-                                             {system, std::bind_front(&WholeMatrix<E>::transposed_scaling, a),
-                                              std::bind_front(&WholeMatrix<E>::multiply_adjoint, a)});
-    return [a, answer](const wire::SolveHeld& request, const Buffer& b) {
-      const HeldAnswer found = answer(request, b);
+    const auto answering = [&](double roundoff) {
+      system.factor_roundoff = roundoff;
+      return held_system<E>(services, described,
+                            {system, std::bind_front(&WholeMatrix<E>::transposed_scaling, a),
+                             std::bind_front(&WholeMatrix<E>::multiply_adjoint, a)});
+    };
+    // Factors in FP64 have the last word, so each search judges the matrix anew. Taken for ones in FP32, they
+    // need not.
+    const HeldSystem last = answering(system.factor_roundoff);
+    const HeldSystem first = precision == pb::FP64 && is_served_by_fp32(job)
+                                 ? answering(std::numeric_limits<float>::epsilon() / 2)
+                                 : HeldSystem();
+    return [a, first, last](const wire::SolveHeld& request, const Buffer& b) {
+      HeldAnswer found = (first ? first : last)(request, b);
+      if (first && found.findings.verdict != numeric::Verdict::solved) found = last(request, b);
       return a->check(), found;
     };
   });

@@ -9,6 +9,7 @@
 namespace farsolve::job {
 
 Bytes resident_size(const pb::Job& job, pb::Precision precision);
+bool is_served_by_fp32(const pb::Job& job);
 // Whether a worker with so many threads would factor it, and solve with it, quickly enough.
 bool is_worth_residence(const pb::Job& job, pb::Precision precision, Index threads);
 

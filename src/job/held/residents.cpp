@@ -14,8 +14,6 @@ constexpr Seconds kLongestIdle{900}, kLongestIdleAtOthers{90};
 constexpr Seconds kBetweenLooks{0.1}, kGreeting{0.2}, kSetbackRemembered{3600};
 // So that a program which takes turns between more matrices than fit does not factor one for every solve.
 constexpr Seconds kLeastIdleToMakeWay{10};
-// From here on, FP32 factors gain less than two digits a step.
-constexpr double kConditionForFp64 = 1e6;
 // More of them factor a matrix sooner than a link brings its factors.
 constexpr Index kMostThreadsToCopy = 2;
 constexpr double kMostOfProcess = 0.8;
@@ -53,8 +51,9 @@ std::optional<pb::Precision> Residents::precision_for(const pb::Job& job) const 
   const auto setback = setbacks_.find(key_of(job));
   if (setback != setbacks_.end() && setback->second.precision == pb::FP64) return std::nullopt;
   const bool needs_fp64 = setback != setbacks_.end() || job.attempts().rbegin()->precision() == pb::FP64;
-  if ((needs_fp64 || job.accuracy().condition_estimate() > kConditionForFp64) && suits(pb::FP64))
-    return pb::FP64;
+  // FP64 factors need half as many passes, but are not worth another matrix's room.
+  const bool has_room = size_ + resident_size(job, pb::FP64) <= room();
+  if ((needs_fp64 || !is_served_by_fp32(job) || has_room) && suits(pb::FP64)) return pb::FP64;
   return !needs_fp64 && suits(pb::FP32) ? std::optional(pb::FP32) : std::nullopt;
 }
 
