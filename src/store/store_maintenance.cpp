@@ -56,11 +56,7 @@ std::shared_ptr<void> Store::on_whole_copy(std::function<void(const BlockId&)> l
 
 std::shared_ptr<void> Store::make_way() { return parts_->pace.make_way(); }
 
-void Store::reconsider(const std::string& bucket) {
-  pb::StoreReconsider hint;
-  hint.set_bucket(bucket);
-  parts_->peers.tell_everyone(hint);
-}
+void Store::reconsider(const std::string& bucket) { parts_->hints.add(bucket); }
 
 void Store::keep_room(std::function<Bytes()> promised) {
   parts_->block_writer.keep_room(std::move(promised));

@@ -5,6 +5,7 @@
 #include "store/remote/local_store_service.hpp"
 #include "store/remote/parity_sender.hpp"
 #include "store/repair/copy_sender.hpp"
+#include "store/repair/hints.hpp"
 #include "store/repair/repair_scanner.hpp"
 #include "store/repair/trimmer.hpp"
 #include "store/store.hpp"
@@ -26,6 +27,7 @@ struct Store::Parts {
   Fetcher fetcher{peers, local_store};
   BlockWriter block_writer{runtime, peers, fetcher};
   Eraser eraser{runtime, peers};
+  HintSender hints{runtime, peers};
   MaintenanceThrottle pace;
   std::weak_ptr<DropListener> drop_listener;
   // From open() on.

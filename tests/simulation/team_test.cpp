@@ -44,13 +44,15 @@ world::Node& one_of(Cluster& cluster, const TeamJobs& jobs, const pb::Job& job, 
 
 TEST(Team, IsAllThatALoadCasesEpochCallsHoweverLargeTheCluster) {
   for (const Index workers : {32, 96}) {
-    play(workers, [](Cluster&, TeamJobs& jobs) {
+    play(workers, [=](Cluster&, TeamJobs& jobs) {
       const TeamJobs::Outcome first = jobs.solve(), load_case = jobs.load_case();
       EXPECT_EQ(first.job.affinity().team_size(), kTeam);
       EXPECT_EQ(first.job.allocation_size(), kTeam);
       EXPECT_TRUE(load_case.job.attempts(0).reused_factors());
       for (const char* type : {"FindFactors", "Fence", "PrepareLowRank", "StartTeam"})
         EXPECT_LE(load_case.requests.at(type), kTeam + 1) << type;
+      EXPECT_LE(load_case.requests.at("StoreReconsiderAll"), 2 * workers);
+      EXPECT_FALSE(load_case.requests.contains("StoreReconsider"));
     });
   }
 }

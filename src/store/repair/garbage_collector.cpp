@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "store/repair/hints.hpp"
 
 namespace farsolve::store {
 namespace {
@@ -42,8 +43,8 @@ GarbageCollector::GarbageCollector(Runtime& runtime, Rpc& rpc, Peers& peers, Dis
       retention_(std::move(retention)),
       announce_(std::move(announce)),
       scope_(runtime) {
-  listeners_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
-    if (local_store_.state(hint.bucket())) hinted_.insert(hint.bucket());
+  listeners_.push_back(listen_for_hints(rpc, [this](const std::string& bucket) {
+    if (local_store_.state(bucket)) hinted_.insert(bucket);
   }));
   listeners_.push_back(rpc.listen<pb::StoreMakeRoom>([this](const Address&, const auto& request, Buffer) {
     if (request.free() < room_asked_for()) return;

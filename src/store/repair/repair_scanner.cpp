@@ -5,6 +5,7 @@
 #include "core/probe.hpp"
 #include "store/remote/bucket_shards.hpp"
 #include "store/remote/local_store_service.hpp"
+#include "store/repair/hints.hpp"
 #include "store/repair/repair_hold.hpp"
 #include "store/repair/trimmer.hpp"
 
@@ -82,8 +83,8 @@ RepairScanner::RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStor
       rpc, [this](const auto& ask) { return protection_checker_.assess(ask); }));
   services_.push_back(serve<pb::StoreAskDrained>(
       rpc, [this](const pb::StoreAskDrained& ask) { return report_on_drain(ask.membership()); }));
-  services_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
-    if (watched_buckets_.contains(hint.bucket())) alerted_.insert(hint.bucket());
+  services_.push_back(listen_for_hints(rpc, [this](const std::string& bucket) {
+    if (watched_buckets_.contains(bucket)) alerted_.insert(bucket);
   }));
   scope_.spawn([this] { scan(); });
 }
