@@ -47,4 +47,5 @@ The wide kernel returned each sum as a long double, which was then rounded. That
 
 - We suspected the spreading of x from one sender. It already goes by a tree, in which nobody sends much more than it receives.
 - The simulation caught a slip of ours that had landed: its auditor took every pass in company for one in working precision.
+- And a worse one. The compressor takes pieces too, and needs them tile by tile. A patch's came in another order, and corrupted its memory. They now do so only if the caller allows it.
 - A quarter of the remaining CPU time here is the fine copy, whose holders decode a patch for nearly every request. On separate machines requests queue, and are then joined. It was left.

@@ -185,7 +185,8 @@ numeric::Products<E> multiply_part(const Rows& rows, const Part& part, const num
                      as_reals(sums.remainder.row_range(first, end)));
     add(terms.absolute_sum, sums.absolute_sum.row_range(first, end));
   };
-  rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling)), take, {});
+  rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling)), take,
+                               {.may_overlap = true});
   add(as_reals(View<const E>(sums.remainder)), as_reals(View<E>(sums.signed_sum)));
   return {sums.signed_sum, sums.absolute_sum};
 }

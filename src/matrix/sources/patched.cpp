@@ -89,7 +89,7 @@ class PatchedSource final : public Source {
                       const TileScan& scan) const override {
     if (!overlays_.contains(part.index)) expect({&part, 1});
     const auto kept = overlays_.find(part.index);
-    if (!shape_.is_coded() || kept == overlays_.end())
+    if (!scan.may_overlap || !shape_.is_coded() || kept == overlays_.end())
       return Source::for_each_piece(part, serves, visit, scan);
     const Overlay& overlay = kept->second;
     const ChangedLines lines(shape_, part.index, overlay.whole_rows, changes_->cols(), overlay.in_cols);

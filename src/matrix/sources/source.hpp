@@ -29,6 +29,9 @@ struct TileScan {
   std::function<bool(Index cluster)> wants = {};
   // Is called now and then between tiles, in a fiber. No tile is shown while it waits.
   std::function<void()> between = {};
+  // The pieces of a whole part need only add up to it, in any order. Without that, a patched one has no
+  // factors.
+  bool may_overlap = false;
 };
 
 // A rectangle of a part, by its positions.

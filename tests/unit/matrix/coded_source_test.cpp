@@ -357,6 +357,12 @@ TEST_P(PatchedStrips, HaveTheLatestOfEachEntryWhetherOrNotThoseFitTheMemory) {
     for (const Part& part : {strip(kStrip), strip(2), Part{cut->strips()}})
       EXPECT_TRUE(has_rows_of(patched, *source, part));
     EXPECT_EQ(windows.count(), GetParam() == kGiB ? 0 : 2);
+    Index next = 0;
+    const auto see = [&](const Piece& piece) {
+      EXPECT_EQ(piece.first_col, std::exchange(next, next + piece.cols));
+    };
+    source->for_each_piece(strip(kStrip), [](const Piece&) { return true; }, see, {});
+    EXPECT_EQ(next, kOrder + 2) << "unless they may overlap, the pieces are the tiles";
   });
 }
 
