@@ -3,6 +3,7 @@
 
 #include "core/probe.hpp"
 #include "job/held/held_solves.hpp"
+#include "matrix/manifest/stored_parts.hpp"
 #include "numeric/entry.hpp"
 #include "tests/simulation/coded_matrix.hpp"
 #include "tests/unit/node/cluster.hpp"
@@ -19,6 +20,7 @@ constexpr Index kOrder = 320, kStrips = 11;
 struct Kind {
   pb::Method method;
   Dtype dtype;
+  Seconds delay = {};  // of a fault
 };
 
 class CodedSolve : public testing::TestWithParam<Kind> {
@@ -232,6 +234,67 @@ INSTANTIATE_TEST_SUITE_P(Methods, CodedSolve,
                          [](const auto& kind) {
                            return pb::Method_Name(kind.param.method) + "_" + pb::Dtype_Name(kind.param.dtype);
                          });
+
+// A smooth matrix in its own order, so that the tiles' factors serve. In the other coding they have none, so
+// a strip that is compressed again has other bits.
+class TwoCodings : public CodedSolve {
+ protected:
+  TwoCodings() {
+    const auto point = [](Index i) { return double(i) + 0.3 * std::sin(double(i * i)); };
+    for (Index k = 0; k < n * n; ++k) {
+      const double distance = std::abs(point(k / n) - point(k % n));
+      a[k] = (width == 1 ? 1 : std::polar(1.0, distance / 20)) / (0.2 + distance);
+    }
+    std::vector<Index> members(n);
+    std::iota(members.begin(), members.end(), 0);
+    const codec::Order order = codec::Order::of(members, std::vector(4, n / 4)).value();
+    coded.emplace(bytes_of(a), codec::Cut("job", dtype, {order, order}));
+    cluster.settings.sketch_from_n = 0, cluster.settings.skeleton_from_n = 1;
+    only_home = "c1";
+  }
+};
+
+TEST_P(TwoCodings, GiveXByLowRankWhenTheHoldersOfTheFactorsCrash) {
+  cluster.run([&] {
+    const Buffer b = submit("job", 1);
+    const std::string bucket = record("job").matrix().bucket();
+    const auto has_coded_form = [&](const std::string& name) {
+      const Buffer bytes = coded->slab(0);
+      const Digest block = matrix::StoredPart::slab(coded->sum(0), bytes.size(), sha256(bytes.view())).block;
+      return cluster
+          .at(name,
+              [&](Worker& w) {
+                return Result<bool>(w.store().has_whole_copy({bucket, 0, block}));
+              })
+          .value();
+    };
+    std::vector<std::string> holders;
+    const Instant due = now() + Seconds(60);
+    while (passes("low_rank.runs_from_coded_factors") == 0 && now() < due) sleep_for(Seconds(0.002));
+    ASSERT_GT(passes("low_rank.runs_from_coded_factors"), 0);
+    for_each_index(coded->cut().slabs(), coded->cut().slabs(), [&](Index i) {
+      const Buffer bytes = coded->slab(i, 1);
+      const Digest name = matrix::StoredPart::slab(coded->sum(i), bytes.size(), sha256(bytes.view())).block;
+      on("b2", [&](Worker& w) { w.store().put({bucket, i, name}, bytes, "b", "b2").value(); });
+    }).value();
+    sleep_for(GetParam().delay);
+    for (const char* name : {"a2", "b1", "c1", "c2", "d1", "d2"}) {
+      if (has_coded_form(name)) holders.push_back(name);
+    }
+    for (const std::string& name : holders) cluster.world.node(name).crash();
+    expect_solution(Buffer::copy_of(cluster.result("a1", "job").value()), b);
+    const pb::Job job = record("job");
+    for (const pb::Attempt& attempt : job.attempts()) EXPECT_EQ(attempt.method(), pb::LOW_RANK);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Moments, TwoCodings, testing::ValuesIn([] {
+      std::vector<Kind> kinds;
+      for (Index k = 0; k < 12; ++k)
+        kinds.push_back({pb::LOW_RANK, k % 2 == 0 ? pb::FLOAT64 : pb::COMPLEX128, Seconds(0.02 * double(k))});
+      return kinds;
+    }()));
 
 }  // namespace
 }  // namespace farsolve::node

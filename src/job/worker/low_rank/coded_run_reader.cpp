@@ -12,6 +12,12 @@ constexpr Bytes kMemoryPerKept = 12, kMemoryPerHeld = 10, kMemoryPerPacking = 8;
 constexpr Seconds kLongestWait{2.5};
 constexpr double kRoundsOfPatience = 2;
 
+// A worker with so few parts has little else in its memory, and should hold a late twin's too.
+Bytes room_for_tiles(const matrix::Rows& rows, Bytes memory) {
+  constexpr Index kFewParts = 4, kMemoryPerHeldOfFew = 5;
+  return memory / (std::ssize(rows.parts()) <= kFewParts ? kMemoryPerHeldOfFew : kMemoryPerHeld);
+}
+
 }  // namespace
 
 bool CodedRunReader::Request::is_done() const {
@@ -26,10 +32,10 @@ CodedRunReader::CodedRunReader(const matrix::Rows& rows, const Analysis& analysi
               [&cols = rows.shape().cols](Index column) { return cols.group_at(cols.position_of(column)); }),
       near_(rows, analysis, accuracy),
       position_of_(inverse_of(tiling_.rows)),
-      most_of_one_(memory / kMemoryPerHeld / threads),
+      most_of_one_(room_for_tiles(rows, memory) / threads),
       most_kept_(memory / kMemoryPerKept),
       most_packing_(memory / kMemoryPerPacking / threads),
-      room_to_hold_(memory / kMemoryPerHeld),
+      room_to_hold_(room_for_tiles(rows, memory)),
       decoding_(threads) {}
 
 void CodedRunReader::drop_kept() {

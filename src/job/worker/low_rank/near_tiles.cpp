@@ -11,8 +11,8 @@ using numeric::low_rank::NearTile;
 
 // A run has columns of several pieces, about two pieces' worth.
 constexpr double kShareOfRun = 0.7;
-// With more, a tile's entries take no more memory or time.
-constexpr Index kMostTerms = 160;
+// With more, a near tile's rows are quicker to take from its entries (journal/4021).
+constexpr Index kMostTerms = 64;
 // No product of these scales with a term's is out of range.
 constexpr int kMostExponent = 250;
 

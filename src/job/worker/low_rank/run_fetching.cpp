@@ -21,6 +21,12 @@ constexpr double kBytesPerSecondOfPatience = 800e6;
 constexpr Seconds kMostPatience{2.5};
 // A twin makes a coded strip's runs from its factors, in well under a pause.
 constexpr Seconds kPatienceIfCoded{0.3};
+// All its readers are asked at once. So once only one call in so many is open, those are late after so many
+// times as long, and a little more. One busy machine would otherwise hold up every block that it has rows of.
+// Among fewer workers, each reads many strips in turn, and a twin has no time to spare.
+constexpr Index kCallsPerLateOne = 4, kFewestToShareReading = 32;
+constexpr double kLateFactorIfCoded = 1.3;
+constexpr Seconds kLateMarginIfCoded{0.5};
 
 bool may_pass(const Error& failure) {
   return failure.code == Code::unavailable || failure.code == Code::fenced;
@@ -29,7 +35,7 @@ bool may_pass(const Error& failure) {
 class Fetching {
  public:
   Fetching(Peers& peers, const WantedRuns& wanted, const std::function<void(Index, Buffer)>& take,
-           const matrix::Shape& shape)
+           const matrix::Shape& shape, Index calls)
       : peers_(peers),
         wanted_(wanted),
         take_(take),
@@ -37,7 +43,8 @@ class Fetching {
                                    : std::clamp(Seconds(double(shape.n * shape.row_size() / peers.size()) /
                                                         kBytesPerSecondOfPatience),
                                                 kQuiet, kMostPatience)),
-        slack_(2 * patience_ + 4 * time_to_decode(shape, shape.n / peers.size() + shape.rows.largest())) {}
+        slack_(2 * patience_ + 4 * time_to_decode(shape, shape.n / peers.size() + shape.rows.largest())),
+        most_calls_(shape.is_coded() ? calls - std::max<Index>(1, calls / kCallsPerLateOne) : 0) {}
 
   struct Part {
     const wire::PlacedParts::Part* placed;
@@ -53,7 +60,8 @@ class Fetching {
     const Instant began = now();
     const auto is_late = [&] {
       const bool is_slow = answers_ > 0 && now() - began > kLateFactor * waited_ / answers_ + slack_;
-      return has_copies && (is_slow || peers_.silence(reader) >= patience_);
+      return has_copies &&
+             (is_slow || (late_at_ && now() > *late_at_) || peers_.silence(reader) >= patience_);
     };
     Signal changed;
     const auto ask_reader = [&] {
@@ -74,6 +82,8 @@ class Fetching {
       status.value();
     };
     race({ask_reader, ask_others}).value();
+    if (++ended_ == most_calls_ && peers_.size() >= kFewestToShareReading)
+      late_at_ = began + kLateFactorIfCoded * (now() - began) + kLateMarginIfCoded;
   }
 
  private:
@@ -128,7 +138,9 @@ class Fetching {
   const Seconds patience_;
   const Seconds
       slack_;  // a reader of a coded matrix waits for other compressors, and decodes its other parts
-  Index answers_ = 0;
+  const Index most_calls_;
+  std::optional<Instant> late_at_;
+  Index answers_ = 0, ended_ = 0;
   Seconds waited_{};
 };
 
@@ -171,7 +183,7 @@ void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
   std::vector<std::span<const Fetching::Part>> calls;
   for (const auto& [turn, some] : by_turn) calls.push_back(some);
   if (wanted.backwards) std::ranges::reverse(calls);
-  Fetching fetching(peers, wanted, take, shape);
+  Fetching fetching(peers, wanted, take, shape, std::ssize(calls));
   // A coded part is decoded once for all who have asked by then.
   for_each_index(std::ssize(calls), shape.is_coded() ? std::ssize(calls) + 1 : kCallsInFlight, [&](Index i) {
     fetching.from_usual_reader(calls[i]);

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Index kOrder = 240, kBlocks = 6, kPartRows = 60;
 constexpr Seconds kDecoding{1};
-constexpr Bytes kTooLittleToHold = kMiB;  // a part, but enough for all its runs
+constexpr Bytes kTooLittleToHold = 540 * kKiB;  // a part, but enough for all its runs
 const Order kFirst{16, {}, 1e-9, 1}, kLast{0, {1, 4}, 1e-9, 1};
 
 codec::Order shuffled(std::uint64_t seed) {
