@@ -60,12 +60,13 @@ That is another block, in a worse order, and no reason to change the width. The 
 ## At the full size it was slower
 
 One run at 5664b7c5, on 222 machines with AVX-512, with pauses and a crash: **36 s, against 26.** The median block waited 6.1 and 4.3 s, against 6.4 and 7.5.
+That build had the held tiles, but still waited 2.5 s for a silent reader, and filled all patches after the rounds.
 
 | seconds | what | how we know |
 |---|---|---|
 | 3 | The coordinator stood still while it gave out the analysis | 141 blocks began 3 s after the first 68 |
 | 14 | The median block. Bytes now bound it, and not decoding: these machines move about 50 MB in a CPU-second, and each takes in and sends 135 MB. So the floor there is near 6 s, and the arithmetic adds 3 | the machines' counters |
-| 12 | A tail of a dozen blocks. Two readers had no idle time, and lost 30 to 50% to their hosts. They answered pings, so they counted as late only after three times the mean and 10 s more, a slack reckoned for decoding. The blocks' twins then waited for the same readers | the counters; the slack fits the blocks' times |
+| 12 | A tail of a dozen blocks. Two readers had no idle time, and lost 30 to 50% to their hosts. They answered pings, so they counted as late only after three times the mean and 15 s more, a slack reckoned for decoding. The blocks' twins then waited for the same readers | the counters; the slack fits the blocks' times |
 
 So once three quarters of a block's readers have answered, the others now get 1.3 times as long and half a second, and then their twins are asked. That is for 32 workers or more. It had not run at the full size when this was written.
 
