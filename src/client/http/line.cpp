@@ -18,6 +18,9 @@ constexpr Index kFirstBodies = 8, kFewestBodies = 2;
 constexpr Seconds kRateHalfLife{2}, kShortestMeasure{0.1}, kLongEnough{1};
 // Of the line's time, for all bodies that have a turn. With more, an upload would be slow to give way.
 constexpr Seconds kOnTheirWay{2};
+// For the same reason, the first bodies are fewer if they would come to more than this.
+constexpr Bytes kOfFirstBodies = 24 * kMiB;
+constexpr Index kFewestLargeBodies = 4;
 // Of a limit. An upload that sends nothing for two minutes may lose its room on the disks.
 constexpr Seconds kSavedUp{0.2}, kLongestBetweenTurns{20};
 
@@ -69,9 +72,10 @@ double Line::bytes_per_s() const { return std::lock_guard(mutex_), rate(); }
 double Line::rate() const { return carried_ / std::max(busy_, kShortestMeasure).count(); }
 
 Index Line::room() const {
-  const Index first = busy_ < kLongEnough
-                          ? kFirstBodies
-                          : std::clamp(Index(rate() / kBytesPerSecondOfFirst), kFewestBodies, kFirstBodies);
+  const Index fitting = std::max(kFewestLargeBodies, kOfFirstBodies / std::max<Bytes>(usual_body(), 1));
+  const Index first = busy_ < kLongEnough ? kFirstBodies
+                                          : std::clamp(Index(rate() / kBytesPerSecondOfFirst), kFewestBodies,
+                                                       std::min(fitting, kFirstBodies));
   const double of_each = std::max(kBytesPerSecondOfBody, double(usual_body()) / kOnTheirWay.count());
   return std::max(first, Index(rate() / of_each)) - turns_;
 }

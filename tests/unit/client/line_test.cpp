@@ -52,6 +52,8 @@ TEST(Line, TakesNoMoreLargeBodiesThanItCarriesInTwoSeconds) {
   EXPECT_TRUE(line.try_turn(at(0), 5'000'000));
   carry(line, 1000, 0, 30);
   EXPECT_NEAR(line.most_bodies(), 50, 3);
+  carry(line, 20, 100, 140);
+  EXPECT_EQ(line.most_bodies(), 5);
 }
 
 TEST(Line, HoldsBackTurnsBeyondItsLimitUntilThatIsLifted) {
