@@ -46,7 +46,7 @@ class Ring {
         largest_multiplier_ = std::max(largest_multiplier_, panel->lower.pivots().max_multiplier);
         break;
       }
-      if (const Band* band = engine->band(number, made)) sent_.emplace(clock_s, *band), ++made;
+      for (const Band& band : engine->bands_of(number, made)) sent_.emplace(clock_s, band), ++made;
     }
     end_s_ = clock_s, busiest_s_ = std::max(busiest_s_, busy_s);
   }

@@ -356,4 +356,10 @@ void WorkerGroup::end_epoch(bool keep_tiles, bool solved) {
   for (WorkerId worker = 0; worker < size(); ++worker) peers_.tell(worker, request, {}, Priority::urgent);
 }
 
+double WorkerGroup::paused_share() const {
+  double share = 0;
+  for (const wire::SurvivingState& state : surviving()) share += state.paused_share() / double(size());
+  return share;
+}
+
 }  // namespace farsolve::job

@@ -76,6 +76,7 @@ class WorkerGroup {
   Peers& peers() { return peers_; }
   const std::vector<Member>& members() const { return members_; }
   const std::vector<wire::SurvivingState>& surviving() const { return surviving_; }
+  double paused_share() const;  // of their time, lately
   std::vector<std::string> names() const;
   // Of all that answered, the bystanders too. The store's pieces are on any of them.
   const std::vector<std::string>& responders() const { return responders_; }

@@ -84,11 +84,12 @@ class TypedEngine final : public Engine {
     if (std::ssize(packed) == bands_.count(step)) --in_flight_;
   }
 
-  const Band* band(Index step, Index number) const override {
+  std::span<const Band> bands_of(Index step, Index first) const override {
     const auto entry = received_.find(step);
-    return entry != received_.end() && number < std::ssize(entry->second.packed)
-               ? &entry->second.packed[number]
-               : nullptr;
+    if (entry == received_.end() || first >= std::ssize(entry->second.packed)) return {};
+    const auto rest = std::span(entry->second.packed).subspan(first);
+    const auto differs = [&](const Band& band) { return !band.pivots().swaps_as(rest[0].pivots()); };
+    return {rest.begin(), std::ranges::find_if(rest, differs)};
   }
 
   bool will_have_multipliers(Index step) const override {
@@ -261,8 +262,7 @@ class TypedEngine final : public Engine {
 }  // namespace
 
 void Engine::receive(const Multipliers& multipliers) {
-  for (Index band = 0; band < bands().count(multipliers.pivots().step); ++band)
-    receive(bands().cut(multipliers, band));
+  for (const Band& band : bands().split(multipliers.pivots().step, 0, multipliers.tiles())) receive(band);
 }
 
 std::unique_ptr<Engine> Engine::create(Dtype dtype, Bands bands, Accuracy accuracy, PanelDigest origin,

@@ -51,8 +51,9 @@ class Engine {
   virtual std::optional<Index> next_wanted() = 0;
   virtual void receive(numeric::low_rank::Band band) = 0;
   void receive(const numeric::low_rank::Multipliers& multipliers);
-  // For passing on. They stay for a few steps after their last use.
-  virtual const numeric::low_rank::Band* band(Index step, Index number) const = 0;
+  // For passing on: those that it has from the `first` on, as far as they have the same pivots. They stay for
+  // a few steps after their last use.
+  virtual std::span<const numeric::low_rank::Band> bands_of(Index step, Index first) const = 0;
   virtual bool will_have_multipliers(Index step) const = 0;
 
   // The work of the column whose turn comes first. Columns from `factor_below` on are only updated.

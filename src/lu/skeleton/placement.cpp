@@ -6,8 +6,8 @@ namespace farsolve::lu::skeleton {
 namespace {
 
 constexpr Index kHosts = 4;
-// A group is busy for one round in five, so a thread can take more than one before twins delay each other.
-constexpr double kMostGroupsPerThreadForTwins = 1.5;
+// With more, the second runs take longer than the pauses that they hide (journal/4041).
+constexpr double kMostGroupsPerThreadForTwins = 4;
 // A solve streams a shelf through one core, and each shelf costs its caller a message in each round.
 constexpr Bytes kShelfBytes = 64 * kMiB;
 constexpr Index kShelvesAtATime = 4, kMostShelves = 12;
@@ -119,14 +119,21 @@ void place_shelves(std::span<const WorkerSlot> worker_slots, const Plan& plan, c
     if (std::ranges::count(sites, slot.site) == 0) sites.push_back(slot.site);
   }
   for (const SiteId site : sites) {
-    const auto slots = slots_at(site, worker_slots, busy, size.replicas * std::ssize(kept));
-    if (double(size.replicas * (plan.factor_bytes() + room.root_bytes)) >
-        kShelfShare * double(room.memory) * double(takers_of(slots)))
-      continue;
     const auto takers = slots_at(site, worker_slots, {}, 0);
+    const auto have_room = [&](Index copies) {
+      return double(copies * (plan.factor_bytes() + room.root_bytes)) <=
+             kShelfShare * double(room.memory) *
+                 double(takers_of(slots_at(site, worker_slots, busy, copies * std::ssize(kept))));
+    };
+    const bool has_third = site == sites[0] && size.replicas > 1 &&
+                           takers_of(takers) > size.replicas * std::ssize(kept) &&
+                           have_room(size.replicas + 1);
+    const Index copies = size.replicas + has_third;
+    if (!have_room(copies)) continue;
+    const auto slots = slots_at(site, worker_slots, busy, copies * std::ssize(kept));
     Holders here;
-    for (const std::vector<WorkerId>& some : kept) here.push_back(takers_among(some, takers, size.replicas));
-    here = deal(slots, std::move(here), size.replicas, size.lot);
+    for (const std::vector<WorkerId>& some : kept) here.push_back(takers_among(some, takers, copies));
+    here = deal(slots, std::move(here), copies, size.lot);
     for (Index i = 0; i < std::ssize(here); ++i) {
       for (const WorkerId worker : here[i]) {
         if (i >= slabs)

@@ -24,24 +24,30 @@ Index Bands::end(Index step, Index band) const {
 
 Index Bands::count(Index step) const { return 1 + ceil_div(tiling_->blocks() - end(step, 0), height_); }
 
-Band Bands::check(Index step, Index band, PackedTiles tiles) const {
-  const Band checked(*tiling_, std::move(tiles));
-  const Index first = first_tile(step, band);
-  validate(checked.pivots().step == step, "a source sends the step that was asked for");
-  validate(first + checked.tiles().size() == end(step, band) - step, "a band has a tile for each block");
-  check_multipliers(*tiling_, checked.pivots(), checked.tiles(), first);
-  return checked;
+std::vector<Band> Bands::split(Index step, Index first_band, const PackedTiles& tiles) const {
+  const Index first = first_tile(step, first_band);
+  std::vector<Band> bands;
+  for (Index band = first_band, from = 0; bands.empty() || from < tiles.size(); ++band) {
+    const Index to = end(step, band) - step - first;
+    validate(band < count(step) && to <= tiles.size(), "a band has a tile for each block");
+    const Band& added = bands.emplace_back(Band(*tiling_, tiles.slice(from, to)));
+    validate(added.pivots().step == step, "a source sends the step that was asked for");
+    check_multipliers(*tiling_, added.pivots(), added.tiles(), first + std::exchange(from, to));
+  }
+  return bands;
 }
 
-Band Bands::cut(const Multipliers& multipliers, Index band) const {
-  const Index step = multipliers.pivots().step;
-  return {*tiling_, multipliers.tiles().slice(first_tile(step, band), end(step, band) - step)};
+PackedTiles Bands::rest_of(const Multipliers& multipliers, Index first_band) const {
+  return multipliers.tiles().slice(first_tile(multipliers.pivots().step, first_band),
+                                   multipliers.tiles().size());
 }
 
-Multipliers Bands::join(std::span<const Band> bands) const {
+PackedTiles Bands::tiles_of(std::span<const Band> bands) {
   std::vector<PackedTiles> lists;
   for (const Band& band : bands) lists.push_back(band.tiles());
-  return {*tiling_, PackedTiles::join(lists).bytes()};
+  return PackedTiles::join(lists);
 }
+
+Multipliers Bands::join(std::span<const Band> bands) const { return {*tiling_, tiles_of(bands).bytes()}; }
 
 }  // namespace farsolve::numeric::low_rank

@@ -7,8 +7,8 @@
 // columns that are next in turn (journal/4040).
 namespace farsolve::numeric::low_rank {
 
-// Some of one step's tiles, with its pivots. Only the last band has their previous digest and their largest
-// multiplier.
+// Some of one step's tiles, with its pivots. Only the last band is sure to have their previous digest and
+// their largest multiplier.
 class Band {
  public:
   const Pivots& pivots() const { return pivots_; }
@@ -38,9 +38,11 @@ class Bands {
   // The block of rows before which a band ends.
   Index end(Index step, Index band) const;
 
-  // Throws Failure unless the tiles are that band.
-  Band check(Index step, Index band, PackedTiles tiles) const;
-  Band cut(const Multipliers& multipliers, Index band) const;
+  // Throws Failure unless the tiles are one or more whole bands, from that one on.
+  std::vector<Band> split(Index step, Index first_band, const PackedTiles& tiles) const;
+  // The bands from that one on, and the reverse of split().
+  PackedTiles rest_of(const Multipliers& multipliers, Index first_band) const;
+  static PackedTiles tiles_of(std::span<const Band> bands);
   // All of one step. Throws Failure if they do not fit together.
   Multipliers join(std::span<const Band> bands) const;
 

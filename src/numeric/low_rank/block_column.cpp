@@ -223,7 +223,7 @@ std::optional<Band> BlockColumn<T>::factor() {
   divide(lower);
   if (band + 1 == bands_.count(number_)) pivots_.previous_digest = last_digest_;
   return made_.emplace_back(
-      bands_.check(number_, band, PackedTiles::pack<T>(lower, accuracy_, pivots_.encode())));
+      bands_.split(number_, band, PackedTiles::pack<T>(lower, accuracy_, pivots_.encode()))[0]);
 }
 
 // The head's rows play first. The rows below are not up to date yet, so the whole column as it was at first

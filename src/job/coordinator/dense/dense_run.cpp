@@ -17,9 +17,7 @@ namespace {
 constexpr Bytes kPlansInFlight = 96 * kMiB;
 
 bool expects_pauses(const EpochContext& context) {
-  double share = 0;
-  for (const wire::SurvivingState& surviving : context.worker_group.surviving())
-    share += surviving.paused_share() / context.worker_group.size();
+  const double share = context.worker_group.paused_share();
   if (share < context.services.settings.least_paused_share) return false;
   probe("solve.laid_out_for_pauses");
   JobLog{context.job_journal.job().id(), context.job_journal.epoch()}.info(

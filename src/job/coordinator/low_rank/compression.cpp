@@ -76,10 +76,7 @@ void favour_the_quick(std::vector<double>& shares, const std::vector<double>& pa
 // did.
 Index fine_copies(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt) {
   if (settings.twins == 0) return 1;
-  double paused = 0;
-  for (const wire::SurvivingState& surviving : worker_group.surviving())
-    paused += surviving.paused_share() / double(worker_group.size());
-  if (paused < settings.least_paused_share) return attempt.cross() ? 1 : 2;
+  if (worker_group.paused_share() < settings.least_paused_share) return attempt.cross() ? 1 : 2;
   return worker_group.size() >= kWorkersForThirdHolder ? 3 : 2;
 }
 

@@ -1,6 +1,7 @@
 #include "job/coordinator/low_rank/rounds.hpp"
 
 #include <cmath>
+#include <numeric>
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
@@ -16,6 +17,9 @@ using lu::skeleton::Report;
 constexpr Seconds kQuiet{0.15}, kRetryInterval{0.2};
 // In a larger group the coordinator takes no task, since every level waits for it.
 constexpr Index kMostWorkersWithCoordinator = 8;
+// A group is busy for one round in five, so a thread can take more than one before twins delay each other.
+// Beyond that they pay only if workers pause.
+constexpr double kMostGroupsForFreeTwins = 1.5;
 constexpr double kRootDensity = 0.5;
 
 Holders by_number(const std::map<Index, std::vector<WorkerId>>& held, Index groups) {
@@ -77,11 +81,15 @@ wire::StartRounds Rounds::start(const Holders& strips, Bytes compressed) {
   start.set_epoch(job_journal_.epoch());
   start.set_coordinator(worker_group_.self());
   start.set_links(std::ssize(plan_.links()));
-  start.set_twins(services_.settings.twins != 0);
   start.set_lot(job_journal_.attempt().factors());
   for (const lu::WorkerSlot& slot : worker_group_.worker_slots()) start.add_threads(slot.threads);
   if (worker_group_.size() - std::ranges::count(start.threads(), 0) > kMostWorkersWithCoordinator)
     start.set_threads(int(worker_group_.self()), 0);
+  const double groups_per_thread =
+      double(plan_.blocks(0)) / double(std::reduce(start.threads().begin(), start.threads().end()));
+  start.set_twins(services_.settings.twins != 0 &&
+                  (groups_per_thread <= kMostGroupsForFreeTwins ||
+                   worker_group_.paused_share() >= services_.settings.least_paused_share));
   encode_holders(strips, *start.mutable_strips());
   encode_holders(by_number(recovered_.outcomes, plan_.groups()), *start.mutable_outcomes());
   encode_holders(keepers_, *start.mutable_group_factors());

@@ -19,29 +19,42 @@ Result<Buffer> PanelFetcher::fetch(const wire::GetPanel& request, std::vector<So
       std::ranges::find_if(sources, [this](const Source& source) { return !late_.contains(source.worker); });
   const double head_start =
       trusted == sources.end() ? sources.empty() ? 0 : sources.back().hedge_delay : trusted->hedge_delay;
+  // A source that has dropped the step shows that it is no longer on its way, so the others need wait only
+  // for those before them.
+  std::set<Index> gone;
+  Signal went;
+  const auto await_turn = [&](Index i, Seconds hop) {
+    const Instant from = now();
+    const auto due = [&] {
+      const double hops = std::max(0.0, sources[i].hedge_delay - head_start);
+      const auto before = double(i - std::distance(gone.begin(), gone.lower_bound(i)));
+      return from + (gone.empty() ? hops : std::min(hops, before)) * hop;
+    };
+    while (now() < due())
+      went.wait_for(due() - now(), [&, known = gone.size()] { return gone.size() > known; });
+  };
   return hedged_request(std::ssize(sources), Seconds(0), [&](Index i) {
+    if (sources[i].hedge_delay - head_start > 1)
+      went.wait_for(kBeforeFarSources, [&] { return !gone.empty(); });
     const bool at_once = i == 0 && trusted == sources.begin();
-    const double hedge_delay = std::max(0.0, sources[i].hedge_delay - head_start);
-    const Buffer bytes =
-        fetch_from(request, sources[i].worker, at_once ? std::nullopt : std::optional(hedge_delay));
+    const Result<Buffer> bytes = capture([&] {
+      if (!at_once) await_turn(i, hop_time(await_size(request, sources[i].worker)));
+      return peers_.call<wire::PanelSize>(sources[i].worker, request)->payload;
+    });
+    if (!bytes && bytes.error().code == Code::not_found) gone.insert(i), went.notify();
+    bytes.value();
     if (i > 0) probe("low_rank.passed_by_a_source");
     for (Index passed = 0; passed < i; ++passed) late_.insert(sources[passed].worker);
     late_.erase(sources[i].worker);
-    return bytes;
+    return bytes.value();
   });
 }
 
-// With a hedge delay, it first waits for the source to have the panel, and then for that many hops.
-Buffer PanelFetcher::fetch_from(wire::GetPanel request, WorkerId source, std::optional<double> hedge_delay) {
-  if (hedge_delay) {
-    if (*hedge_delay > 1) sleep_for(kBeforeFarSources);
-    request.set_only_size(true);
-    const Bytes size = peers_.call<wire::PanelSize>(source, request)->message.size();
-    late_.erase(source);
-    if (*hedge_delay > 0) sleep_for(*hedge_delay * hop_time(std::clamp<Bytes>(size, 0, kGiB)));
-    request.set_only_size(false);
-  }
-  return peers_.call<wire::PanelSize>(source, request)->payload;
+Bytes PanelFetcher::await_size(wire::GetPanel request, WorkerId source) {
+  request.set_only_size(true);
+  const Bytes size = peers_.call<wire::PanelSize>(source, request)->message.size();
+  late_.erase(source);
+  return std::clamp<Bytes>(size, 0, kGiB);
 }
 
 }  // namespace farsolve::job::low_rank

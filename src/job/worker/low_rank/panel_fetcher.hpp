@@ -18,7 +18,8 @@ class PanelFetcher {
   void avoid(std::set<WorkerId> lost) { lost_ = std::move(lost); }
 
  private:
-  Buffer fetch_from(wire::GetPanel request, WorkerId source, std::optional<double> hedge_delay);
+  // Until the source has it.
+  Bytes await_size(wire::GetPanel request, WorkerId source);
 
   Peers& peers_;
   std::set<WorkerId> lost_;

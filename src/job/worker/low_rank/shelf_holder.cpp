@@ -18,8 +18,8 @@ ShelfHolder::ShelfHolder(const Services& services, Peers& peers, Factors& factor
   validate(holders_.size() == shelves_.size(), "a team has every shelf");
   for (Index shelf = 0; shelf < std::ssize(shelves_); ++shelf) {
     const auto place = std::ranges::find(holders_[shelf], peers.self());
-    if (place != holders_[shelf].end() &&
-        (expects_helpers || place - holders_[shelf].begin() < kEagerHolders))
+    if (place != holders_[shelf].end() && (expects_helpers || peers.is_near(holders_[shelf][0]) ||
+                                           place - holders_[shelf].begin() < kEagerHolders))
       begin_filling(shelf);
   }
 }
@@ -35,10 +35,12 @@ void ShelfHolder::begin_filling(Index shelf) {
 
 void ShelfHolder::fill(Index shelf) {
   const Plan& plan = host_.plan();
-  // So that a shelf comes to a site only once.
-  std::optional<WorkerId> partner =
-      *std::ranges::find_if(holders_[shelf], [this](WorkerId one) { return peers_.is_near(one); });
-  if (partner == peers_.self()) partner.reset();
+  // The one before it at this site, so that a shelf comes to a site only once.
+  std::optional<WorkerId> partner;
+  for (const WorkerId holder : holders_[shelf]) {
+    if (holder == peers_.self()) break;
+    if (peers_.is_near(holder)) partner = holder;
+  }
   for_each_index(std::ssize(shelves_[shelf]), kGroupsInFlight, [&](Index i) {
     const Index number = shelves_[shelf][i];
     const GroupId id = plan.group_at(number);

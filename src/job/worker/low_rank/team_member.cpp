@@ -7,6 +7,9 @@
 namespace farsolve::job::low_rank {
 namespace {
 
+using numeric::low_rank::Band;
+using numeric::low_rank::Bands;
+
 // The epoch ends when no source is left, so a call that fails is simply made again until then.
 constexpr Seconds kRetryInterval{0.2};
 constexpr Index kPanelsInFlight = 4;
@@ -99,8 +102,9 @@ void TeamMember::fetch_multipliers() {
         return engine_.receive(factors_.panels.at(step).lower);
       }
       const std::vector<Source> sources = sources_of_multipliers(team_, step, peers_.self());
-      for (Index band = 0; band < engine_.bands().count(step); ++band) {
-        engine_.receive(engine_.bands().check(step, band, PackedTiles(fetch(step, band, sources))));
+      for (Index next = 0; next < engine_.bands().count(step);) {
+        for (const Band& band : engine_.bands().split(step, next, PackedTiles(fetch(step, next, sources))))
+          engine_.receive(band), ++next;
         changed_.notify();
       }
     });
@@ -203,7 +207,7 @@ With<wire::PanelSize> TeamMember::serve(const wire::GetPanel& request) {
   const Index step = request.step();
   validate(is_below(step, tiling_.blocks()) && is_below(request.band(), engine_.bands().count(step)),
            "a panel is in the matrix");
-  const auto relayed = [&] { return request.whole() ? nullptr : engine_.band(step, request.band()); };
+  const auto relayed = [&] { return !request.whole() && !engine_.bands_of(step, request.band()).empty(); };
   changed_.wait([&] {
     const bool expected = will_have_panel(step) || (!request.whole() && engine_.will_have_multipliers(step));
     return relayed() || factors_.panels.contains(step) || !expected;
@@ -216,12 +220,17 @@ With<wire::PanelSize> TeamMember::serve(const wire::GetPanel& request) {
     const Panel panel = factors_.panels.at(step);
     reply.message.set_size(panel.size());
     if (!request.only_size()) offload(Lane::io, [&] { reply.payload = panel.encode(); });
+  } else if (request.only_size() && relayed()) {
+    for (const Band& band : engine_.bands_of(step, request.band()))
+      reply.message.set_size(reply.message.size() + band.bytes().size());
+  } else if (request.only_size()) {
+    reply.message.set_size(factors_.panels.at(step).lower.bytes().size());
   } else {
-    const Buffer bytes = relayed()
-                             ? relayed()->bytes()
-                             : engine_.bands().cut(factors_.panels.at(step).lower, request.band()).bytes();
-    reply.message.set_size(bytes.size());
-    if (!request.only_size()) reply.payload = bytes;
+    // All that it has, so that a holder that is behind, or far away, catches up in one round trip.
+    reply.payload = relayed()
+                        ? Bands::tiles_of(engine_.bands_of(step, request.band())).bytes()
+                        : engine_.bands().rest_of(factors_.panels.at(step).lower, request.band()).bytes();
+    reply.message.set_size(reply.payload.size());
   }
   timeline_.count_transfer(reply.payload.size(), 0);
   return reply;

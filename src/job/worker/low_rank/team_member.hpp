@@ -41,7 +41,7 @@ class TeamMember {
   void begin_filling(Index slab);
   const Slab& await_slab(Index number, PanelDigest expected);
   void keep(Panel panel);
-  // The whole panel, or one band of its multipliers.
+  // The whole panel, or some of its multipliers from a band on.
   Buffer fetch(Index step, std::optional<Index> band, const std::vector<Source>& sources);
   std::optional<Buffer> restore(Index step);
   bool holds(const Slab& slab) const;

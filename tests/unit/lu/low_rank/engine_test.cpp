@@ -34,6 +34,9 @@ struct Case {
     return Engine::create(dtype, bands(), accuracy, origin_of(*tiling), window);
   }
   Bands bands() const { return {tiling, height}; }
+  Band band(Index step, Index number) const {
+    return bands().split(step, 0, panels[step].lower.tiles())[number];
+  }
   // The same matrix, whose panels are made column by column, in bands of this height.
   template <numeric::Scalar T>
   Case in_bands(Index of) const {
@@ -139,11 +142,13 @@ class Rings {
   void deliver(Worker& worker, std::vector<std::pair<Index, Index>>::iterator wanted) {
     auto& [step, band] = *wanted;
     const Bands bands = case_.bands();
-    const Band* relayed = workers_[random_() % workers_.size()].engine->band(step, band);
-    if (!relayed && !finished_.contains(step)) return;
-    const Band found = relayed ? *relayed : bands.cut(finished_.at(step).lower, band);
-    worker.engine->receive(bands.check(step, band, PackedTiles(found.bytes())));
-    if (++band == bands.count(step)) worker.wanted.erase(wanted);
+    const auto relayed = workers_[random_() % workers_.size()].engine->bands_of(step, band);
+    if (relayed.empty() && !finished_.contains(step)) return;
+    const PackedTiles sent =
+        relayed.empty() ? bands.rest_of(finished_.at(step).lower, band) : Bands::tiles_of(relayed);
+    for (const Band& one : bands.split(step, band, PackedTiles(sent.bytes())))
+      worker.engine->receive(one), ++band;
+    if (band == bands.count(step)) worker.wanted.erase(wanted);
   }
 
   void end_task(Worker& worker) {
@@ -210,7 +215,7 @@ TEST(LowRankEngine, FactorsOnlyAsFarAsItMay) {
   const auto engine = random.engine();
   for (const Index column : {0, 1, 2}) random.give(*engine, column);
   EXPECT_EQ(work_off(*engine, 1), std::vector<Index>{0});
-  EXPECT_EQ(engine->band(1, 0), nullptr);
+  EXPECT_TRUE(engine->bands_of(1, 0).empty());
   EXPECT_EQ(work_off(*engine), (std::vector<Index>{1, 2}));
 }
 
@@ -257,11 +262,11 @@ Index heads_made_within(const Case& of, Index end) {
     of.give(*engine, column);
     for (Index step = 0; step < column; ++step) {
       for (Index band = 0; band < bands.count(step) && bands.end(step, band) <= end; ++band)
-        engine->receive(bands.cut(of.panels[step].lower, band));
+        engine->receive(of.band(step, band));
     }
     work_off(*engine);
     EXPECT_TRUE(engine->columns().empty()) << "it is partway through a step";
-    if (!engine->band(column, 0)) return column - 1;
+    if (engine->bands_of(column, 0).empty()) return column - 1;
   }
 }
 
@@ -287,12 +292,24 @@ TEST(LowRankEngine, StopsAColumnAtABandWithOtherPivotsThanItsHead) {
   ASSERT_FALSE(ours.panels[0].lower.pivots().swaps_as(theirs.panels[0].lower.pivots()));
   const auto engine = ours.engine();
   ours.give(*engine, 1);
-  engine->receive(ours.bands().cut(ours.panels[0].lower, 0));
-  for (const Index band : {1, 2}) engine->receive(ours.bands().cut(theirs.panels[0].lower, band));
+  engine->receive(ours.band(0, 0));
+  for (const Index band : {1, 2}) engine->receive(theirs.band(0, band));
 
   EXPECT_TRUE(work_off(*engine).empty());
   EXPECT_EQ(engine->disagreement(), 0);
+  EXPECT_EQ(engine->bands_of(0, 0).size(), 1u) << "it passes on no mixture";
   EXPECT_TRUE(engine->columns().empty());
+}
+
+TEST(LowRankBands, AreRefusedUnlessTheyAreWholeAndOfTheirStep) {
+  const Case of = Case(Problem("random", 24), 3, true).in_bands<float>(2);
+  const PackedTiles& tiles = of.panels[0].lower.tiles();
+  EXPECT_EQ(of.bands().join(of.bands().split(0, 0, tiles)).digest(), of.panels[0].lower.digest());
+  EXPECT_EQ(of.bands().split(0, 1, tiles.slice(2, 6)).size(), 2u);
+  EXPECT_THROW(of.bands().split(0, 0, tiles.slice(0, 0)), Failure);
+  EXPECT_THROW(of.bands().split(0, 0, tiles.slice(0, 3)), Failure);
+  EXPECT_THROW(of.bands().split(0, 3, tiles.slice(2, 6)), Failure);
+  EXPECT_THROW(of.bands().split(2, 1, tiles.slice(2, 4)), Failure);
 }
 
 }  // namespace

@@ -116,6 +116,7 @@ TEST(SkeletonPlacement, RunsGroupsTwiceAtTwoSitesOnlyWhereThreadsAreToSpare) {
     ++load[hosts.ready[0]], ++load[hosts.ready[1]];
   }
   EXPECT_EQ(std::ranges::max(load), 2);
+  EXPECT_EQ(place_groups(four_sites_of(16), Holders(240), {}, true, 5)[0].ready.size(), 2u);
   EXPECT_EQ(place_groups(four_sites_of(4), Holders(94), {}, true, 5)[0].ready.size(), 1u);
 }
 
@@ -157,6 +158,18 @@ TEST(SkeletonPlacement, GivesEachSiteTwoHoldersOfEveryShelfUnlessMemoryIsShort) 
   for (const std::vector<WorkerId>& holders : tight.shelves) {
     ASSERT_EQ(holders.size(), 2u);
     EXPECT_NE(slots[holders[0]].site, slots[holders[1]].site);
+  }
+}
+
+TEST(SkeletonPlacement, GivesTheCoordinatorsSiteAThirdHolderIfItHasWorkersToSpare) {
+  const Plan& plan = finished().plan;
+  const auto slots = four_sites_of(16);
+  low_rank::Team team =
+      low_rank::form_team(slots, std::vector<low_rank::Holdings>(slots.size()), 2, 0, {}, 1);
+  place_shelves(slots, plan, Holders(plan.groups()), {0, kGiB}, {}, 1, team);
+  for (const std::vector<WorkerId>& holders : team.shelves) {
+    ASSERT_EQ(std::set(holders.begin(), holders.end()).size(), 9u);
+    for (Index i = 0; i < 9; ++i) EXPECT_EQ(slots[holders[i]].site == slots[1].site, i < 3);
   }
 }
 
