@@ -40,3 +40,20 @@ Fewer recompressions before a column's turn saved up to a sixth of their CPU tim
 
 Of the 103 tasks of `valley-top`, one took 2.8 s where the mean is 0.65. Each tournament removed one to three rows, and the next found another with a multiplier of 35 to 54. After the sixth it kept all its 1,094 unknowns.
 Now 30 is allowed at first, and 100 after a tournament.
+
+## What waiting costs, and two mistakes
+
+**Method.** The simulation, in which work takes nearly no time: 108 workers in four sites, 245 groups, and a root of 61 steps on two rings of 32 that change sites twice. Seconds from the last link to the last panel.
+
+| | healthy | every worker pausing 2 s in 30: three seeds |
+|---|---|---|
+| bands, as first built | 3.8 | |
+| a source that has dropped a step ends the others' wait | 1.6 | 2.5, 2.9, 3.7 |
+| **a source sends all the bands that it has** | **0.8** | **1.4, 2.2, 1.3** |
+| whole steps, which have the fewest messages | | 1.4, 2.0, 1.2 |
+
+- A holder that was over 16 steps behind found its neighbours' bands dropped, and then waited a hop's patience for each column between it and the step's own holder: 3 s. With slow steps, no pause had left a holder so far behind.
+- One band for each request made every change of site, and every detour to the twin, cost a round trip for each band.
+
+**On 256 machines, with both mistakes still in it,** the root of `dam` took 11.2 s for 39 steps: one run, with pauses, on hosts that stole up to a quarter of the cores. Merging took 2.1 s, two stalls 3.2, and the other steps about 0.15 s each, for tasks of 2 to 10 ms.
+The fine copy's 30 GB were moving meanwhile, and each holder sent 130 MB of them at about 50 MB/s. Now a holder neither sends nor fetches those tiles until its own column is finished, for up to 6 s. That is not timed.

@@ -12,7 +12,8 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-constexpr Seconds kLongestForFactors{10};
+// A longer root leaves its holders time for both.
+constexpr Seconds kLongestForRoot{6};
 
 }  // namespace
 
@@ -105,6 +106,7 @@ void Session::start(const wire::StartTeam& plan) {
   factors_->attempt.set_compressed_bytes(plan.compressed_bytes());
   factors_->expected_bytes = 0;
   compressor_.drop_unwanted();
+  team_began_ = now();
   member_.emplace(services_, peers_, *factors_, timeline_, plan, job_id_, std::move(fetch_tiles));
   if (!plan.shelves().empty())
     shelves_.emplace(services_, peers_, *factors_, *host_, member_->team().shelves, plan.expects_helpers());
@@ -292,19 +294,16 @@ PatchHolder& Session::patches() {
   return patches_;
 }
 
+// The fine copy's tiles give way to the factors, in both directions: a solve comes before the first product.
 void Session::let_chain_pass() {
   if (host_) host_->let_chain_pass();
+  if (!shelves_) return;
+  member_->await_own_panels(team_began_ + kLongestForRoot - now());
+  shelves_->await_filling(team_began_ + kLongestForRoot - now());
 }
 
-// The first solve waits for every column and shelf, while a patch has other holders, and is needed after it.
 void Session::fill(const wire::FillPatch& request) {
-  const Instant until = now() + kLongestForFactors;
-  patches().fill(request, [&] {
-    let_chain_pass();
-    if (!shelves_) return;
-    member_->await_own_panels(until - now());
-    shelves_->await_filling(until - now());
-  });
+  patches().fill(request, [this] { let_chain_pass(); });
 }
 
 Buffer Session::fine_tiles(const wire::GetFineTiles& request) {

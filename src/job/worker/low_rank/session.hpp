@@ -79,6 +79,7 @@ class Session final : public EpochSession {
   std::optional<History> history_;  // of the first columns that it was asked to solve
   std::unique_ptr<DistributedFactors> solver_;
   BatchExchange batches_{services_, peers_, job_id_};
+  Instant team_began_;
   Signal started_;
   bool solved_ = false;
 };
