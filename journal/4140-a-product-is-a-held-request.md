@@ -23,4 +23,6 @@ A host of an earlier release would ignore the flag, and return A⁻¹X. So its r
 | 12,000, raw | 13 | 0.15 | 0.38 | 3.0 | 0.47 | 0.62 | 0.08 |
 | 12,000, coded | 17 | 0.13 | 0.39 | 2.2 | 0.49 | 0.52 | 0.08 |
 
-The floor is the round that confirms the quorum, and one reading of A. Matrices that stay spread were tested, and not timed.
+The floor is the round that confirms the quorum, and one reading of A.
+
+With `resident_share = 0`, `dam` 9,000 stayed spread. From Python, once each, its first product took 0.6 s raw and 0.8 s coded, later ones 0.1 to 0.3 s, and 100 columns 0.9 and 1.0 s. After a restart of all workers, a product at n = 500 took 4 s, with its load case. Nothing larger was run.

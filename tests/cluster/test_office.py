@@ -78,31 +78,29 @@ def in_office(cluster: Cluster, folder: Path, first: str = "", endpoints: str | 
     return office
 
 
-def test_a_proxy_carries_everything_and_sees_no_token(cluster: Cluster, scratch: Path) -> None:
-    a, b = numbers(600, 600), numbers(600)
-    with serving(Relay(cluster, secret=b"ann:p@ss%")) as proxy:
-        office = in_office(cluster, scratch, f'proxy = "http://ann:p%40ss%25@{proxy.address}/"')
-        assert np.allclose(a @ farsolve.Client(office.config).solve(a, b), b)
-        seen = b"".join(proxy.seen)
-        assert len(seen) > a.nbytes and cluster.token.encode() not in seen
-        office = in_office(cluster, scratch, f'proxy = "http://ann:guess@{proxy.address}"')
-        refusal = office.run("list")
-        assert refusal.code == UNAVAILABLE and "valid user and password" in refusal.stderr
-        assert proxy.address in refusal.stderr and "guess" not in refusal.stderr
-
-
-def test_a_port_forward_needs_the_name_of_its_server(cluster: Cluster, scratch: Path) -> None:
+def test_a_proxy_and_a_port_forward_carry_a_solve_unless_they_are_set_wrongly(cluster: Cluster,
+                                                                              scratch: Path) -> None:
     worker = tomllib.loads(cluster.config.read_text())["endpoints"][0]
-    a, b = numbers(N, N), numbers(N)
-    with serving(Relay(cluster, only=worker["address"])) as forward:
-        def named(server: str) -> Cluster:
+    a, b = numbers(600, 600), numbers(600)
+    with (serving(Relay(cluster, secret=b"ann:p@ss%")) as proxy,
+          serving(Relay(cluster, only=worker["address"])) as forward):
+        def by_proxy(password: str) -> Cluster:
+            return in_office(cluster, scratch, f'proxy = "http://ann:{password}@{proxy.address}/"')
+
+        def by_forward(server: str) -> Cluster:
             return in_office(cluster, scratch, endpoints=f'\nname = "{worker["name"]}"\n'
                              f'address = "{forward.address}"\nserver_name = "{server}"\n')
 
-        mistaken = named("elsewhere.example").start("list")
-        office = named(worker["address"].rpartition(":")[0])
-        assert np.allclose(a @ farsolve.Client(office.config).solve(a, b), b) and forward.seen
-        refusal = mistaken.wait()
+        # Each keeps trying for some seconds.
+        guessed, misnamed = by_proxy("guess").start("list"), by_forward("elsewhere.example").start("list")
+        for office in by_proxy("p%40ss%25"), by_forward(worker["address"].rpartition(":")[0]):
+            assert np.allclose(a @ farsolve.Client(office.config).solve(a, b), b)
+        seen = b"".join(proxy.seen)
+        assert len(seen) > a.nbytes and cluster.token.encode() not in seen and forward.seen
+        refusal = guessed.wait()
+        assert refusal.code == UNAVAILABLE and "valid user and password" in refusal.stderr
+        assert proxy.address in refusal.stderr and "guess" not in refusal.stderr
+        refusal = misnamed.wait()
         assert refusal.code == UNAVAILABLE and "mismatch" in refusal.stderr
 
 
