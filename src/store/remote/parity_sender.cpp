@@ -19,6 +19,16 @@ constexpr Bytes kMostInFlight = 64 * kMiB;
 // Encoding for fewer at a time would be bound by reading the blocks.
 constexpr Index kPeersEncodedTogether = 12;
 constexpr Seconds kOrderTimeout{300}, kWriteTimeout{60};
+// A holder is late so long after half of them have ended: a share of their time, and more than a pause.
+constexpr double kLateness = 0.25;
+constexpr Seconds kLeastLateness{5};
+
+struct Order {
+  std::string twin;  // the other holder of all its blocks, if they have one in common
+  pb::StoreSendParity request = {};
+  bool is_done = false;
+};
+using Orders = std::vector<Order>;
 
 }  // namespace
 
@@ -28,28 +38,58 @@ ParitySender::ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store)
 }
 
 void ParitySender::order(const std::vector<BlockId>& blocks, const Inventory& inventory, Bytes& wan_bytes) {
-  std::map<std::string, std::vector<pb::StoreSendParity>> batches;
+  std::map<std::string, Orders> by_holder;
   for (const BlockId& id : blocks) {
     const BlockHealth& health = inventory.block_health.at(id);
     const std::vector<std::string> holders = health.holders();
-    auto& of_holder = batches[holders.front()];
-    const int count = of_holder.empty() ? kMostFragmentsAtOnce : of_holder.back().blocks_size();
+    Orders& orders = by_holder[holders.front()];
+    const int count = orders.empty() ? kMostFragmentsAtOnce : orders.back().request.blocks_size();
+    const std::string twin = holders.size() > 1 ? holders[1] : "";
     if (count == kMostFragmentsAtOnce || (count + 1) * health.block_size() > kBatchSize)
-      of_holder.emplace_back();
-    pb::StoreSendParity::Block& block = *of_holder.back().add_blocks();
+      orders.push_back({.twin = twin});
+    if (orders.back().twin != twin) orders.back().twin.clear();
+    pb::StoreSendParity::Block& block = *orders.back().request.add_blocks();
     *block.mutable_id() = to_message(id);
     block.mutable_holders()->Assign(holders.begin(), holders.end());
   }
+  const auto give = [&](const Order& order, const std::string& holder) {
+    const Bytes sent = peers_
+                           .call_until_lost<pb::StoreSent>(*inventory.cluster_map->find(holder),
+                                                           order.request, patience(kOrderTimeout))
+                           ->wan_bytes();
+    wan_bytes += sent;
+  };
+  const Instant began = now();
+  Index left = std::ssize(by_holder);
+  Signal one_has_ended;
+  bool are_late = false;
   Scope holders;
-  for (const auto& [name, orders] : batches) {
-    holders.spawn([&, &orders = orders, holder = inventory.cluster_map->find(name)] {
-      std::ignore = for_each_index(std::ssize(orders), kBatchesAtOnce, [&](Index i) {
-        const Bytes sent =
-            peers_.call_until_lost<pb::StoreSent>(*holder, orders[i], patience(kOrderTimeout))->wan_bytes();
-        wan_bytes += sent;
-      });
+  for (auto& [name, orders] : by_holder) {
+    holders.spawn([&, &name = name, &orders = orders] {
+      const auto by_the_holder = [&] {
+        std::ignore = for_each_index(std::ssize(orders), kBatchesAtOnce, [&](Index i) {
+          if (!orders[i].is_done) give(orders[i], name), orders[i].is_done = true;
+        });
+      };
+      // From the other end, and at last those that the holder is at. If it cannot do all, the holder goes on.
+      const auto by_the_twin = [&] {
+        one_has_ended.wait([&] { return are_late; });
+        std::ignore = for_each_index(std::ssize(orders), kBatchesAtOnce, [&](Index i) {
+          Order& order = orders.rbegin()[i];
+          if (order.is_done || order.twin.empty()) return;
+          probe("store.parity_sent_by_twin");
+          give(order, order.twin), order.is_done = true;
+        });
+        one_has_ended.wait([&] { return std::ranges::all_of(orders, &Order::is_done); });
+      };
+      std::ignore = race({by_the_holder, by_the_twin});
+      --left, one_has_ended.notify();
     });
   }
+  one_has_ended.wait([&] { return 2 * left <= std::ssize(by_holder); });
+  one_has_ended.wait_for(std::max<Seconds>(kLeastLateness, kLateness * (now() - began)),
+                         [&] { return left == 0; });
+  are_late = true, one_has_ended.notify();
   holders.join();
 }
 

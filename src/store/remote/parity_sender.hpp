@@ -7,7 +7,8 @@ namespace farsolve::store {
 
 // Gives parity to blocks that have only their whole copies. The holder of a few blocks sends each peer its
 // fragments of all of them in one message, and goes on to the next blocks while a slow peer still owes its
-// reply. Nothing is sent twice or elsewhere: whoever asks looks at the outcome, and repairs what is left.
+// reply. The twin of a holder that is late helps it. Whoever asks looks at the outcome, and repairs what is
+// left.
 class ParitySender {
  public:
   ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store);

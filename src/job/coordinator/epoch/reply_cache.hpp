@@ -14,7 +14,8 @@ namespace farsolve::job {
 // The checkpoint within a *stage*: the ordering, or the search for one batch's answer. A stage is a chain of
 // calls to the workers, and asks the same questions again after a fault. So with their replies it goes on
 // where it was. They outlive epochs in memory, and those of a long stage are put into the store, for the
-// next coordinator. While the store takes them, no call begins with a twentieth of the budget unsaved.
+// next coordinator. While the store takes them, no call begins with a twentieth of the budget unsaved, or
+// three tenths if the replies are large.
 //
 // A reply is found only by the digest of all that it depends on: the job's input, the attempt, the stage, the
 // call and its argument.

@@ -12,6 +12,9 @@ namespace {
 // Of the budget for lost work. A save takes a few round trips, so less work than the second is not worth one.
 constexpr double kMostUnsaved = 0.025;
 constexpr Seconds kLeastWork{1};
+// Large replies wait for a second of work for each such size, up to that share of the budget. With their
+// parity they leave by the link that the next calls need: journal/4210.
+constexpr double kSavedBytesPerS = 1e6, kMostUnsavedIfLarge = 0.15;
 constexpr Seconds kRestAfterRefusal{5};
 // A blob is a copy.
 constexpr Bytes kFullBlob = 2 * store::kBlobBlockSize;
@@ -20,7 +23,13 @@ constexpr Index kPiecesPerReply = 4;
 }  // namespace
 
 Seconds ReplyCache::interval() const {
-  return std::max(kLeastWork, Seconds(kMostUnsaved * services_->settings.max_lost_work_s));
+  Bytes unsaved = 0;
+  for (const auto& [question, entry] : stage_->entries) {
+    for (const Buffer& part : entry.reply) unsaved += entry.is_saved ? 0 : part.size();
+  }
+  const double budget_s = services_->settings.max_lost_work_s;
+  return std::max(kLeastWork, Seconds(std::clamp(double(unsaved) / kSavedBytesPerS, kMostUnsaved * budget_s,
+                                                 kMostUnsavedIfLarge * budget_s)));
 }
 
 bool ReplyCache::may_save() const { return services_ && now() >= next_try_; }

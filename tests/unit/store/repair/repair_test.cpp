@@ -246,6 +246,33 @@ TEST(Protect, RestoresACacheThatLostItsSparesOrSaysThatItIsGone) {
   });
 }
 
+TEST(Protect, HasATwinSendTheParityOfAHolderThatCrawls) {
+  for_seeds(3, [](Cluster& cluster) {
+    const std::string bucket = bucket_name("matrix", "job");
+    const Names names = cluster.names();
+    std::vector<Block> blocks;
+    for (Index i = 0; i < 8 * std::ssize(names); ++i) {
+      const Block& block = blocks.emplace_back(cluster.block(bucket, i));
+      const auto put = [&](Store& store) {
+        return store.put(block.id, block.bytes, {}, {}, Redundancy::one_copy);
+      };
+      cluster.on(names[i % names.size()], put).value();
+    }
+    const auto protect = [&](Redundancy redundancy) {
+      cluster.on("w0000", [&](Store& store) { return store.protect(bucket, digests(blocks), redundancy); })
+          .value();
+    };
+    protect(Redundancy::two_copies);
+    // It answers pings, and would read its blocks for over a minute.
+    cluster.world.node("w0005").drive().set_cap(10e3);
+    const Probe by_twin("store.parity_sent_by_twin");
+    protect(Redundancy::full);
+    EXPECT_GT(by_twin.count(), 0);
+    EXPECT_EQ(cluster.count_protected(bucket), std::ssize(blocks));
+    EXPECT_TRUE(cluster.can_read(blocks));
+  });
+}
+
 TEST(Protect, SendsDeferredParityOnceAndInBatchesWhileWorkersPause) {
   for_seeds_with_upkeep(5, [](Cluster& cluster) {
     cluster.retention = [](const std::string&) { return Retention::keep_copies; };
