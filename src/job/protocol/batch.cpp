@@ -127,16 +127,21 @@ RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, R
   system.entry_errors = entry_errors_of(job);
   system.first_rhs = rhs_range.first;
   const Matrix<E> columns(b, system.n(), rhs_range.count * width);
-  Calls solves, products, passes, arithmetic;
-  solves.watch(system.solve), passes.watch(system.multiply), arithmetic.watch(system.compute);
+  Calls solves, products, near, passes, arithmetic;
+  numeric::Multiply<E> exactly = system.multiply, nearly = system.multiply;
+  solves.watch(system.solve), near.watch(nearly), passes.watch(exactly), arithmetic.watch(system.compute);
+  system.multiply = [&](numeric::View<const E> x, numeric::Summation summation) {
+    return (summation == numeric::Summation::near ? nearly : exactly)(x, summation);
+  };
   if (system.fine) products.watch(system.fine->multiply);
   const Instant began = now();
   const numeric::Answer<E> answer = numeric::find_answer(system, columns);
   if (const Seconds time = now() - began; time > kWorthExplaining) {
     JobLog{job.id()}.info(
-        "Right-hand sides {} to {} took {:.1f} s: {}, {}, {}, and {:.1f} s in arithmetic here",
+        "Right-hand sides {} to {} took {:.1f} s: {}, {}, {}, {}, and {:.1f} s in arithmetic here",
         rhs_range.first, rhs_range.end() - 1, time.count(), solves.text("solves"),
-        products.text("products with the fine copy"), passes.text("passes"), arithmetic.time.count());
+        products.text("products with the fine copy"), near.text("near passes"), passes.text("exact passes"),
+        arithmetic.time.count());
   }
   RefinedBatch batch{answer, answer.x.buffer()};
   if (answer.verdict != Verdict::solved) return batch;
