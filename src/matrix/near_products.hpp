@@ -14,4 +14,19 @@ std::vector<Buffer> multiply_nearly(const Rows& rows, std::span<const Part> part
                                     const numeric::Scaling& scaling,
                                     std::span<const numeric::View<const E>> xs);
 
+// Adds the terms of some of its tiles to doubled sums, which have a column for each of the X's.
+template <numeric::Entry E>
+void add_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scaling,
+                std::span<const numeric::View<const E>> xs, const TileScan& scan,
+                const numeric::Products<E>& sums);
+
+template <numeric::Entry E>
+using TakeSums = std::function<void(Index first_row, const numeric::Products<E>&)>;
+
+// The part's terms of Sᴴ·Y: as sums where factors serve, and else as the exact entries, in tiles that may
+// have only some of its rows.
+template <numeric::Entry E>
+void multiply_adjoint_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scaling,
+                             numeric::In<E> y, const TileVisitor& take_tile, const TakeSums<E>& take_sums);
+
 }  // namespace farsolve::matrix

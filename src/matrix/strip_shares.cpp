@@ -1,8 +1,8 @@
 #include "matrix/strip_shares.hpp"
 
 #include "core/probe.hpp"
+#include "matrix/near_products.hpp"
 #include "numeric/system/adjoint_products.hpp"
-#include "numeric/system/summation.hpp"
 
 namespace farsolve::matrix {
 namespace {
@@ -49,7 +49,8 @@ void add_tile(const Tile& tile, const numeric::Scaling& scaling, View<const E> x
 
 template <numeric::Entry E>
 Buffer StripShares::multiply(const Rows& rows, const Part& part, const numeric::Scaling& scaling,
-                             numeric::In<E> x, Index pass, bool backwards, const Tell& tell) {
+                             numeric::In<E> x, numeric::Summation summation, Index pass, bool backwards,
+                             const Tell& tell) {
   validate(rows.source().cut() && x.cols <= kMostSharedColumns, "twins share strips, for a few columns");
   const Index bands = rows.source().cut()->bands(), count = std::min(bands, kMostShares);
   const Index height = rows.shape().rows_in(part.index);
@@ -64,8 +65,13 @@ Buffer StripShares::multiply(const Rows& rows, const Part& part, const numeric::
     const Buffer bytes = Buffer::allocate(height * x.cols * (2 * Bytes(sizeof(E)) + kNumberBytes));
     std::ranges::fill(bytes.as<double>(), 0);
     const Products<E>& sums = shares[share] = sums_in<E>(bytes, height, x.cols);
-    rows.scan_tiles(part, [&](const Tile& tile) { add_tile<E>(tile, scaling, x, sums); },
-                    {.first_band = bands * share / count, .end_band = bands * (share + 1) / count});
+    const TileScan scan{.first_band = bands * share / count, .end_band = bands * (share + 1) / count};
+    if (summation == numeric::Summation::near) {
+      add_nearly<E>(rows, part, scaling, {&x, 1}, scan, sums);
+    } else {
+      rows.scan_tiles(
+          part, [&](const Tile& tile) { add_tile<E>(tile, scaling, x, sums); }, scan);
+    }
     take(rows.shape(), pass, part.index, share, bytes), tell(share, bytes);
   }
   Products<E> total;
@@ -84,7 +90,7 @@ void StripShares::take(const Shape& shape, Index pass, Index part, Index share, 
 
 #define INSTANTIATE(E)                                                                        \
   template Buffer StripShares::multiply<E>(const Rows&, const Part&, const numeric::Scaling&, \
-                                           numeric::In<E>, Index, bool, const Tell&);
+                                           numeric::In<E>, numeric::Summation, Index, bool, const Tell&);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

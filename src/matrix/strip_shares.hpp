@@ -18,10 +18,10 @@ class StripShares {
  public:
   using Tell = std::function<void(Index share, const Buffer& sums)>;
 
-  // As multiply() in part_products.hpp, for a source with a cut.
+  // As multiply() in part_products.hpp, for a source with a cut. The summation is working, or near.
   template <numeric::Entry E>
   Buffer multiply(const Rows& rows, const Part& part, const numeric::Scaling& scaling, numeric::In<E> x,
-                  Index pass, bool backwards, const Tell& tell);
+                  numeric::Summation summation, Index pass, bool backwards, const Tell& tell);
   // From another holder. Passes count upwards, and each has one X.
   void take(const Shape& shape, Index pass, Index part, Index share, Buffer sums);
 

@@ -158,9 +158,10 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
   // A copy, since it may be replaced while it waits.
   if (const auto convene = convene_; is_product && convene)
     *common.mutable_company() = convene(task == wire::ReadParts::MULTIPLY_NEAR);
-  const bool is_shared = twins_share_ && task == wire::ReadParts::MULTIPLY && !common.has_company() &&
-                         shared.size() <= matrix::kMostSharedColumns * shape_.row_size() &&
-                         matrix::blocks_of(decode(parts_[0].block)).size() > 1;
+  const bool is_shared =
+      twins_share_ && (task == wire::ReadParts::MULTIPLY || task == wire::ReadParts::MULTIPLY_NEAR) &&
+      !common.has_company() && shared.size() <= matrix::kMostSharedColumns * shape_.row_size() &&
+      matrix::blocks_of(decode(parts_[0].block)).size() > 1;
   if (is_shared) common.set_sharing(wire::ReadParts::FORWARDS);
   std::map<Index, WorkerId> taken_over;
   const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
@@ -275,6 +276,7 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
     const auto read = [&](Index i) {
       wire::ReadParts request;
       request.set_task(summation == Summation::doubled ? wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED
+                       : summation == Summation::near  ? wire::ReadParts::MULTIPLY_ADJOINT_NEAR
                                                        : wire::ReadParts::MULTIPLY_ADJOINT);
       request.set_columns(y.cols);
       for (const PlacedPart* part : deal.at(readers[i])) *request.add_parts() = part->block;

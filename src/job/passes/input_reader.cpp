@@ -7,6 +7,7 @@
 #include "core/validation.hpp"
 #include "job/passes/reading_pace.hpp"
 #include "matrix/largest_entries.hpp"
+#include "matrix/near_products.hpp"
 #include "matrix/part_products.hpp"
 #include "matrix/part_scales.hpp"
 #include "matrix/survey.hpp"
@@ -154,6 +155,7 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
   const matrix::Rows rows = rows_.others(std::move(parts));
   reading_ahead_.cancel();
   const bool is_adjoint = request.task() == wire::ReadParts::MULTIPLY_ADJOINT ||
+                          request.task() == wire::ReadParts::MULTIPLY_ADJOINT_NEAR ||
                           request.task() == wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED;
   Results results;
   const auto read = [&] {
@@ -206,8 +208,10 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
 template <numeric::Entry E>
 InputReader::Results InputReader::multiply_with_twins(const matrix::Rows& rows, const Buffer& x_bytes,
                                                       const wire::ReadParts& request) {
-  validate(request.task() == wire::ReadParts::MULTIPLY && request.shared().stream() == kCoordinatorsStream,
-           "twins share the coordinator's exact products");
+  const bool is_near = request.task() == wire::ReadParts::MULTIPLY_NEAR;
+  validate((is_near || request.task() == wire::ReadParts::MULTIPLY) &&
+               request.shared().stream() == kCoordinatorsStream,
+           "twins share the coordinator's products");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
   const numeric::Scaling scaling = stored_scaling();
   Results results;
@@ -222,8 +226,9 @@ InputReader::Results InputReader::multiply_with_twins(const matrix::Rows& rows, 
           peers_.tell(other, message, sums, Priority::bulk);
       }
     };
-    results[part.index] = shares_.multiply<E>(rows, part, scaling, x, request.shared().pass(),
-                                              request.sharing() == wire::ReadParts::BACKWARDS, tell);
+    results[part.index] = shares_.multiply<E>(
+        rows, part, scaling, x, is_near ? numeric::Summation::near : numeric::Summation::working,
+        request.shared().pass(), request.sharing() == wire::ReadParts::BACKWARDS, tell);
   });
   return results;
 }
@@ -297,19 +302,30 @@ void InputReader::multiply_adjoint(const matrix::Rows& rows, const wire::ReadPar
                                    const Buffer& shared) {
   const Matrix<E> y(shared, rows.shape().n, request.columns());
   const numeric::Scaling scaling = stored_scaling(shared.view().substr(y.cols * rows.shape().row_size()));
-  const auto summation = request.task() == wire::ReadParts::MULTIPLY_ADJOINT ? numeric::Summation::working
-                                                                             : numeric::Summation::doubled;
+  const auto summation = request.task() == wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED
+                             ? numeric::Summation::doubled
+                             : numeric::Summation::working;
   std::optional<numeric::AdjointProducts<E>> sums;
   offload(Lane::compute, [&] { sums.emplace(scaling, y, summation); });
   std::vector<std::mutex> locks(ceil_div(y.rows, kColumnsPerLock));
+  using Strip = typename numeric::AdjointProducts<E>::Strip;
+  const auto in_turn = [&](Index first_col, Index cols, const std::function<void(Strip)>& add) {
+    for (Index first = first_col, end; first < first_col + cols; first = end) {
+      end = std::min(round_up(first + 1, kColumnsPerLock), first_col + cols);
+      const std::lock_guard lock(locks[first / kColumnsPerLock]);
+      add({first, end});
+    }
+  };
+  const auto take_tile = [&](const Tile& tile) {
+    in_turn(tile.first_col, tile.cols,
+            [&](Strip strip) { sums->add_rows(strip, tile.first_row, entries_of<E>(tile), tile.first_col); });
+  };
+  const auto take_sums = [&](Index first, const numeric::Products<E>& terms) {
+    in_turn(first, terms.signed_sum.rows, [&](Strip strip) { sums->add_sums(strip, terms, first); });
+  };
   rows.for_each_part([&](const matrix::Part& part) {
-    rows.scan_tiles(part, [&](const Tile& tile) {
-      for (Index first = tile.first_col, end; first < tile.first_col + tile.cols; first = end) {
-        end = std::min(round_up(first + 1, kColumnsPerLock), tile.first_col + tile.cols);
-        const std::lock_guard lock(locks[first / kColumnsPerLock]);
-        sums->add_rows({first, end}, tile.first_row, entries_of<E>(tile), tile.first_col);
-      }
-    });
+    if (request.task() != wire::ReadParts::MULTIPLY_ADJOINT_NEAR) return rows.scan_tiles(part, take_tile);
+    matrix::multiply_adjoint_nearly<E>(rows, part, scaling, y, take_tile, take_sums);
   });
   rows.source().vouch();
   adjoint_sums_.keep(request.shared(), sums->sums());

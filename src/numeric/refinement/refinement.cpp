@@ -133,7 +133,7 @@ bool Refinement<E>::is_time_for_exact_pass(std::span<Refinement* const> active, 
     if (!steps.empty() && !one->best_is_near_) return true;
     const double last = steps.empty() ? 1 : steps.back().errors.unguarded,
                  before = steps.size() < 2 ? 1 : steps.end()[-2].errors.unguarded;
-    any = true, all &= last * last * further_gain <= one->goal_.target * before;
+    any = true, all &= last * last * further_gain <= one->goal_.tolerable * before;
   }
   return any && all;
 }

@@ -64,7 +64,6 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& sca
                                const Multiply<E>& multiply_adjoint) {
   RemoteSystem<E> adjoint = system;
   adjoint.scaling = scaling;
-  adjoint.has_near_products = false;
   adjoint.rescaled = system.scaling.col_exponents != scaling.row_exponents ||
                      system.scaling.row_exponents != scaling.col_exponents;
   const auto &rows = system.scaling.row_exponents, &cols = system.scaling.col_exponents;

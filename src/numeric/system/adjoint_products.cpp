@@ -60,6 +60,14 @@ void AdjointProducts<E>::add_rows(Strip strip, Index first_row, RowBlock<E> bloc
 }
 
 template <Entry E>
+void AdjointProducts<E>::add_sums(Strip strip, const Products<E>& terms, Index first) {
+  const Index top = strip.first - first, bottom = strip.end - first;
+  add_products<E>(terms.signed_sum.row_range(top, bottom), terms.absolute_sum.row_range(top, bottom),
+                  {sums_.signed_sum, sums_.absolute_sum, carry_}, strip.first);
+  settle(strip.first, strip.end);
+}
+
+template <Entry E>
 void AdjointProducts<E>::settle(Index first, Index end) {
   move_into(as_reals(sums_.signed_sum.row_range(first, end)), as_reals(carry_.row_range(first, end)));
 }

@@ -20,6 +20,8 @@ class AdjointProducts {
 
   // The block may be a tile, which begins at `first_col` and covers the strip.
   void add_rows(Strip strip, Index first_row, RowBlock<E> block, Index first_col = 0);
+  // Terms that were summed elsewhere, for the rows from `first` on. They cover the strip.
+  void add_sums(Strip strip, const Products<E>& terms, Index first);
   const Products<E>& sums() const { return sums_; }
 
  private:

@@ -198,7 +198,9 @@ TEST_F(CodedSource, IsMultipliedByTwinsToTheSameBitsWhoeverDoesWhichShare) {
     const auto product = [&](StripShares&& shares, Index pass, bool backwards) {
       told.clear();
       const auto tell = [&](Index share, const Buffer& sums) { told[share] = sums; };
-      return std::string(shares.multiply<double>(rows, part, stored, x, pass, backwards, tell).view());
+      return std::string(
+          shares.multiply<double>(rows, part, stored, x, numeric::Summation::working, pass, backwards, tell)
+              .view());
     };
     const std::string alone = product({}, 1, false);
     const Buffer first_share = told.at(0);
