@@ -18,7 +18,7 @@ using numeric::View;
 // Of a leaf's worst error: beside its own entries, and times the 2-norm of a row of ones in the scales of S.
 // That is about 2⁴ times the error of a row's sum, and a row's hundreds of those mostly cancel.
 constexpr int kCoarsestLogError = -36;
-constexpr double kLargestError = 0x1p-51;
+constexpr double kLargestError = 0x1p-53;
 
 // The rows of a piece with its u, or its columns with its v.
 struct Side {

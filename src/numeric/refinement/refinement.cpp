@@ -28,8 +28,10 @@ constexpr double kFaintRow = 1e-3;
 // Of a correction's largest entry.
 constexpr double kNoiseInCorrection = 1e-4;
 constexpr double kZerosAreRight = 1e-11;
-// Of an exact pass, over a near one with the same iterate. Their rounding differs, and so do their terms.
-constexpr double kMostSurprise = 1.5;
+// Of an exact pass, over a near one with the same iterate.
+constexpr double kMostSurprise = 1.1;
+// With exact passes alone, most right-hand sides end under this. One that near passes leave above it goes on.
+constexpr double kUsualError = 4 * kEpsilon;
 
 // The steps over which progress is judged. GCR stands still while it finds the few directions in which
 // the factors are far off, and the larger n is, the more steps a new factorisation is worth.
@@ -138,11 +140,12 @@ bool Refinement<E>::is_time_for_exact_pass(std::span<Refinement* const> active, 
   return any && all;
 }
 
-// If its first exact step, which was to be the last, has gained next to nothing.
+// If its first exact step, which was to be the last, has gained next to nothing, or has just fallen short.
 template <Entry E>
 bool Refinement<E>::was_misled(const Errors& exactly) const {
-  return is_rhs() && best_is_near_ && !(exactly.unguarded <= goal_.tolerable) &&
-         !(exactly.unguarded <= best().errors.unguarded / 2);
+  const double error = exactly.unguarded;
+  return is_rhs() && best_is_near_ && !(error <= kUsualError) &&
+         (error <= goal_.tolerable || !(error <= best().errors.unguarded / 2));
 }
 
 template <Entry E>
@@ -150,7 +153,7 @@ void Refinement<E>::confirm(Measurement<E> measurement, const Tools<E>& tools) {
   const Errors &exactly = measurement.errors, &nearly = best().errors;
   const bool is_as_good =
       is_acceptable(exactly, tools.gate)
-          ? exactly.unguarded <= std::max(goal_.target, kMostSurprise * nearly.unguarded)
+          ? exactly.unguarded <= std::max(kUsualError, nearly.unguarded * kMostSurprise)
           : !is_acceptable(nearly, tools.gate) &&
                 std::abs(std::log(exactly.residual / nearly.residual)) <= std::log(kMostSurprise);
   if (is_as_good) {

@@ -60,7 +60,7 @@ Index exact_passes(std::string_view name, Index n, double noise, double accuracy
   nearly.exact.resize(passes);
   EXPECT_EQ(answer.verdict, Verdict::solved) << answer.reason;
   if (answer.verdict != Verdict::solved) return passes;
-  EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon);
+  EXPECT_LE(problem.errors_of(answer.x).componentwise, 5 * kEpsilon);
   EXPECT_TRUE(nearly.has_seen(answer.x));
   EXPECT_NEAR(std::log2(answer.condition_estimate / exact.condition_estimate), 0, 1);
   return passes;
@@ -79,6 +79,11 @@ TEST(NearPasses, OnlyCostExactPassesIfTheyArePoorOrFalse) {
     for (const double accuracy_of_copy : {0.0, 1e-9, 5e-7})
       EXPECT_GT(exact_passes<double>("dam", 300, noise, accuracy_of_copy), 1);
   }
+}
+
+TEST(NearPasses, LeaveNoXLessAccurateThanUsual) {
+  for (double noise = 8 * kEpsilon; noise < 200 * kEpsilon; noise *= 1.5)
+    EXPECT_LE(exact_passes<double>("dam", 300, noise, 1e-9), 2);
 }
 
 TEST(NearPasses, CannotHideThatAMatrixIsSingular) {
