@@ -83,3 +83,11 @@ Four workers, coded, with a fine copy, n = 6,000 or 8,000, one run each. Errors 
 
 For four of the first row, the log gave no split, and the count is inferred from the total. All verdicts were the same, and the condition estimates within 6%.
 **A singular matrix costs more,** by the repeated search. Measuring only the null vector again would mend that.
+
+## At the full size
+
+One run of `dam` 250,000 on 222 workers with pauses, at 5664b7c5, which had the limit 2⁻⁵¹. A reader's median task took 1.3 and 1.5 s in the two near passes, and 4.4 s in the exact one. But each near pass ended only after 5 s, with its slowest reader.
+**And there was a second exact pass,** of 6.5 s, after one or two more steps. We did not trace why. Two causes would fit, and both were mended blind:
+
+- The near products were a few times too coarse, as on `dam` 16,000 above.
+- Their guessed terms were too large in rows that meet leaves with zeros, so the iteration stopped early. A leaf's guess is now at most twice its signed sum.

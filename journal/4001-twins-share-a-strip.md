@@ -29,4 +29,4 @@ One load case on `dam` 16,000, with four workers on a core each of a very busy m
 | all alike | 0.5, 0.55, 0.5 | 0.4, 0.5, 0.5 |
 | two busy loops share one worker's core | 0.95, 0.85, 0.85 | **0.6, 0.7, 0.6** |
 
-Near passes, transposed ones, patched matrices and batches with a company are not shared.
+Near passes are shared too, which we did not time. Transposed ones, patched matrices and batches with a company are not shared.

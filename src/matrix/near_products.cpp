@@ -193,7 +193,10 @@ void add_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scal
     numeric::add_products<E>(terms.signed_sum, terms.absolute_sum, sums,
                              piece.first_row - rows.shape().start(part.index));
   };
-  rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling), Op::plain), take, scan);
+  TileScan overlapping = scan;
+  overlapping.may_overlap = true;
+  rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling), Op::plain), take,
+                               overlapping);
 }
 
 template <numeric::Entry E>
@@ -225,7 +228,8 @@ void multiply_adjoint_nearly(const Rows& rows, const Part& part, const numeric::
               multiply_by_factors<E>(piece, scaling, Op::adjoint,
                                      y.row_range(piece.first_row, piece.first_row + piece.rows)));
   };
-  rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling), Op::adjoint), take, {});
+  rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling), Op::adjoint), take,
+                               {.may_overlap = true});
 }
 
 #define INSTANTIATE(E)                                                                                       \
