@@ -52,7 +52,7 @@ The rule does not know x, so that can recur. An x that near passes leave above 4
 | | what became of it |
 |---|---|
 | Near passes until x has arrived, and then the gate | One pass more than before. It remains for when the guess below is "not yet" |
-| **Exact once a step is likely to be the last:** if it gains as much as the one before | Chosen. A wrong guess costs an exact pass, and all later ones are exact |
+| **Exact once a step is likely to be the last:** if it gains as much as the one before, or was checked on its way | Chosen. A wrong guess costs an exact pass, and all later ones are exact |
 | The factors in place of the fine copy | Not built. Twenty products would each go to all readers, and a hundred load cases would send each reader 200 MB a product |
 | Keeping decoded factors in memory | Not built. For `dam` it would save 0.1 s a pass on a worker with 2 GB, for about 350 MB |
 

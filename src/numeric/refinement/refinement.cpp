@@ -125,9 +125,9 @@ std::vector<Measurement<E>> Refinement<E>::measure(const Tools<E>& tools, std::s
 }
 
 // Once one right-hand side has gone on after an exact pass, or all are about to end: if this step gains as
-// much as the last, and a check on its way gains some more.
+// much as the last.
 template <Entry E>
-bool Refinement<E>::is_time_for_exact_pass(std::span<Refinement* const> active, double further_gain) {
+bool Refinement<E>::is_time_for_exact_pass(std::span<Refinement* const> active) {
   bool any = false, all = true;
   for (const Refinement* one : active) {
     if (!one->is_rhs()) continue;
@@ -135,7 +135,7 @@ bool Refinement<E>::is_time_for_exact_pass(std::span<Refinement* const> active, 
     if (!steps.empty() && !one->best_is_near_) return true;
     const double last = steps.empty() ? 1 : steps.back().errors.unguarded,
                  before = steps.size() < 2 ? 1 : steps.end()[-2].errors.unguarded;
-    any = true, all &= last * last * further_gain <= one->goal_.tolerable * before;
+    any = true, all &= last * last <= one->goal_.tolerable * before;
   }
   return any && all;
 }
@@ -219,10 +219,9 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
       trials.push_back(&active[k]->trial_);
     }
   });
-  const Summation summation =
-      system.has_near_products && !is_time_for_exact_pass(active, fine ? check_at.value_or(1) : 1)
-          ? Summation::near
-          : Summation::working;
+  const bool is_last =
+      (fine && check_at && foreseen * *check_at <= kLoadGoal.tolerable) || is_time_for_exact_pass(active);
+  const Summation summation = system.has_near_products && !is_last ? Summation::near : Summation::working;
   std::vector<Measurement<E>> measurements = measure(tools, batch, trials, summation);  // r = c − S·y
   system.compute([&] {
     const Index depth =

@@ -83,7 +83,7 @@ class Refinement {
 
   static std::vector<Measurement<E>> measure(const Tools<E>& tools, std::span<Refinement> batch,
                                              std::vector<Trial<E>*> trials, Summation summation);
-  static bool is_time_for_exact_pass(std::span<Refinement* const> active, double further_gain);
+  static bool is_time_for_exact_pass(std::span<Refinement* const> active);
 
   bool awaits_exact_pass() const { return stopped_ && is_rhs() && best_is_near_; }
   bool was_misled(const Errors& exactly) const;
