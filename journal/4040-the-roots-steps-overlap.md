@@ -30,16 +30,17 @@ Each step waited for all of the last one's multipliers, recompressed a whole col
 | the largest multiplier: whole steps; bands | 82; 106 | 28; 42 |
 
 The sketch's figure stayed under 12 in all 48 steps of the first, and under 5 in the second.
+At n = 16,000, `slit`, `tunnel`, `bridge` and `springs-1e-10` need the same iterations as with the whole tournament, to a tenth.
 
-**What failed.** We first bounded the multipliers by the heaviest row times the inverse. A root's unknowns have weights, so that was up to 550 where the sketch says 12, and about a third of the steps waited for all their rows.
-Fewer recompressions before a column's turn saved up to a sixth of their CPU time, and lengthened the chain, to between 7.2 and 8.0 s.
+**What failed.** We first bounded the multipliers by the heaviest row times the inverse. A root's unknowns have weights, so that reached 550 where the sketch stays under 12, and 7 of the 17 steps that we looked at waited for all their rows.
+Fewer recompressions before a column's turn saved up to a sixth of their CPU time, and lengthened the chain, to 7.2 and 7.7 s, and to 8.0 with bands of three.
 
 **Bands are a little higher than the best.** A root has at most 18, so these two get three blocks: each band costs every holder about three requests, which the bench does not count.
 
 ## One task ran six times
 
 Of the 103 tasks of `valley-top`, one took 2.8 s where the mean is 0.65. Each tournament removed one to three rows, and the next found another with a multiplier of 35 to 54. After the sixth it kept all its 1,094 unknowns.
-Now 30 is allowed at first, and 100 after a tournament.
+Now 30 is allowed at first, and 100 after a tournament. The chain of that level, 6.6 s before, was not measured again.
 
 ## What waiting costs, and two mistakes
 

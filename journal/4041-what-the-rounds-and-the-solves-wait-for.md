@@ -21,7 +21,7 @@
 | twins for up to four groups a thread, if workers pause | that simulation has 2.3 groups a thread: the mean of four seeds | 3.1 s | 1.1 | 0.24 |
 | a third holder of each shelf at the coordinator's site | its eight solves: the mean of 12 seeds | 1.09 s | 0.97 | 0.3 |
 
-The third holder helped in one seed of twelve. It stays because the full-size runs had two or three detours each, of over a second. The limit of four groups is by calculation: eight tasks take 4 s where four take 2.
+The third holder helped in one seed of twelve. It stays because each run at the full size had two or three detours to another site. The limit of four groups is by calculation: eight tasks take 4 s where four take 2.
 
 **On 256 machines the rounds and the root together fell from 19.5 s to 15.7, and the aim of 8 is missed.** That run had neither the last two rows nor the mends in 4040.
 Its solves took 0.35 to 0.85 s, where the aim is 0.25. A sweep takes 5 ms. The caller moves about 10 MB for a column, which is 0.2 s on those machines, and it pauses like any other.
