@@ -23,6 +23,14 @@ The batches wait for each other before a pass, so that one reading serves all. T
 The second row has two smaller changes too, which were not timed apart. A twin that stands in waits a twentieth of the pass for the rest of the company, where the first request used to begin a decoding alone.
 And passes in doubled precision, which the verdict makes for ill-conditioned matrices, were not shared at all: fifty helpers would have made fifty.
 
+## At the full size: nine more columns in every batch
+
+With only that, the hundred took **235 s** on 256 machines (5664b7c5, one run). Each reader now made three passes, all exact. But the first took 100 s, and the others 29 and 24.
+On every reader it took 2.9 to 4.6 times as long as its last one, so it was work and not waiting.
+
+The verdict [looks at the entries' digits](../src/numeric/verdict/look.hpp) with nine more columns in its first pass, unless its certificate says what they showed. A helper's certificate left that out. So fifty batches of two columns made a pass of 550.
+It now has it. The full size has not been run since. Helpers that begin before there is a certificate, in a matrix's first job, still look for themselves.
+
 ## Near passes
 
 [They](../src/matrix/near_products.hpp) came meanwhile, and needed three things.

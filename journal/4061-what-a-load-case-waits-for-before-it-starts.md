@@ -11,7 +11,7 @@ The sum went worker by worker through all blocks, so nearly each of its 13 milli
 | 64 blocks at a time, and prefix sums of the fingerprints | 0.29, 0.25 |
 | floor: the same without any fragments | 0.06 |
 
-Every inventory of a matrix with parity gains this. A commit may still wait 2 s for a pair of which both are paused. The full size has not shown how much of the 7 s is gone.
+Every inventory of a matrix with parity gains this. A commit may still wait 2 s for a pair of which both are paused. At the full size a load case then began after 4.5 s, in one run on other machines, with no cap on the line.
 
 ## Messages
 

@@ -249,7 +249,10 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
     };
     if (fine) system.fine = fine->as_remote<E>();
     const auto for_this_job = [&](numeric::Certificate sent) {
-      return sent.judged = entry_errors_of(job), sent;
+      sent.judged = entry_errors_of(job);
+      if (job.accuracy().has_shown_entry_error()) sent.judged.shown = job.accuracy().shown_entry_error();
+      sent.judged.of_matrix = std::max(sent.judged.of_matrix, sent.judged.shown.value_or(0));
+      return sent;
     };
     if (request.has_condition()) {
       system.certificate = for_this_job({request.condition(), request.log2_inverse_norm()});
