@@ -368,3 +368,28 @@
 - 3792 [What the triangular solves wait for](3792-what-the-triangular-solves-wait-for.md)
 - 3830 [Penalties between unmatched meshes stay compressed, in FP64](3830-penalties-between-unmatched-meshes-stay-compressed.md)
 - 3831 [Soft motions get a copy that shows them](3831-soft-motions-get-a-copy-that-shows-them.md)
+- 4000 [One exact pass](4000-one-exact-pass.md)
+- 4001 [Twins share a strip](4001-twins-share-a-strip.md)
+- 4020 [A strip is surveyed wherever it lies](4020-a-strip-is-surveyed-wherever-it-lies.md)
+- 4021 [Compressing from the coded factors](4021-compressing-from-the-coded-factors.md)
+- 4040 [The root's steps overlap](4040-the-roots-steps-overlap.md)
+- 4041 [What the rounds and the solves wait for](4041-what-the-rounds-and-the-solves-wait-for.md)
+- 4060 [A hundred load cases decode A once](4060-a-hundred-load-cases-decode-once.md)
+- 4061 [What a load case waits for before it starts](4061-what-a-load-case-waits-for-before-it-starts.md)
+- 4062 [A resident has FP64 factors, where it has the room](4062-a-resident-in-fp64.md)
+- 4063 [A wait for frozen workers is no lost work](4063-waiting-is-no-lost-work.md)
+- 4080 [The line is measured while the order is sought](4080-the-line-is-measured-beside-the-order.md)
+- 4081 [Rows that come in order keep that order](4081-rows-that-come-in-order-keep-it.md)
+- 4082 [The workers code the strips that senders share](4082-the-workers-code-what-senders-share.md)
+- 4083 [What AVX2 ran one number at a time](4083-what-avx2-ran-one-at-a-time.md)
+- 4100 [Uploads take turns on a line](4100-uploads-take-turns-on-a-line.md)
+- 4101 [A ceiling from losses](4101-a-ceiling-from-losses.md)
+- 4102 [Parity during the upload](4102-parity-during-the-upload.md)
+- 4103 [The office day](4103-the-office-day.md)
+- 4140 [A product is a held request](4140-a-product-is-a-held-request.md)
+- 4141 [From an office](4141-from-an-office.md)
+- 4142 [Factors that stay here, and the hint](4142-factors-that-stay-here.md)
+- 4160 [A restore adds one job at a time to a cluster that serves](4160-a-restore-adds-one-job-at-a-time-to-a-cluster-that-serves.md)
+- 4161 [The report ranks the time, and workers serve the runbook](4161-the-report-ranks-the-time-and-workers-serve-the-runbook.md)
+- 4200 [History costs what has changed](4200-history-costs-what-has-changed.md)
+- 4210 [Where the time goes from coded tiles](4210-where-the-time-goes-from-coded-tiles.md)
