@@ -10,5 +10,6 @@ foreach(source ${targets})
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers fuzz_${name})
 endforeach()
-target_sources(fuzz_replies PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/report.cpp)
+target_sources(fuzz_replies PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/report.cpp
+                                    ${PROJECT_SOURCE_DIR}/src/cli/time_report.cpp)
 add_dependencies(fuzz_hdf5_file farsolve-hdf5)
