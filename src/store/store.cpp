@@ -148,11 +148,14 @@ std::optional<BlockId> Store::whole_copy_of(const std::string& bucket, Index ind
 
 bool Store::has_whole_copy(const BlockId& id) const { return parts_->local_store.has_whole_copy(id); }
 
-bool Store::has_other_version(const BlockId& id) const {
+bool Store::has_other_version(const BlockId& id, Bytes size) const {
   std::optional key = LocalStore::Key{id.index};
   while ((key = parts_->local_store.key_after(id.bucket, key)) && key->index == id.index) {
-    if (key->digest.size() == id.digest.size() && content_of(key->digest) != content_of(id.digest))
-      return true;
+    if (key->digest.size() != id.digest.size() || content_of(key->digest) == content_of(id.digest)) continue;
+    if (id.digest.size() != kDigestSize) return true;
+    for (const Piece& piece : parts_->local_store.pieces_of({id.bucket, id.index, key->digest})) {
+      if (piece.label.block_size == size) return true;
+    }
   }
   return false;
 }

@@ -62,8 +62,9 @@ class Store {
   // Never waits.
   bool has_piece_of(const std::string& bucket, Index index) const;
   bool has_whole_copy(const BlockId& id) const;
-  // Whether it has a piece of a block with this index and another content: see block_name.hpp.
-  bool has_other_version(const BlockId& id) const;
+  // Whether it has a piece of a block with this index and another content: see block_name.hpp. If the
+  // name is a plain digest, that block must have this size too.
+  bool has_other_version(const BlockId& id, Bytes size) const;
   // Some block with this index, of which this worker has a whole copy. It has the content of the name `like`.
   std::optional<BlockId> whole_copy_of(const std::string& bucket, Index index,
                                        std::optional<std::string_view> like = {}) const;

@@ -197,7 +197,8 @@ void Uploads::note_other_version(const Admitted& to, const Part& part) {
   if (to.job.state() != pb::UPLOADING || !is_issued_run(upload.run()) || upload.contradicted()) return;
   const pb::Coding& coding = upload.coding();
   if (upload.has_coding() && part.index == coding.strips() * coding.bands()) return;  // the cut's place
-  if (!store_.has_other_version({to.upload.bucket(), part.index, part.digest})) return;
+  // The size tells a part from a cut that the record does not name yet.
+  if (!store_.has_other_version({to.upload.bucket(), part.index, part.digest}, part.bytes.size())) return;
   put_mark(store_, part.job_id, upload.number(), Mark::contradicted);
   const pb::Job job = update_if_open(part.job_id, upload.number(), [&](pb::Job& latest) {
     change_upload(latest, upload.number(), [](pb::Upload& same) { same.set_contradicted(true); });

@@ -78,6 +78,22 @@ TEST(SecondVersions, AreNotedThoughTheirRequestIsCutShort) {
   });
 }
 
+// Another sender's cut is stored before the record names it, and a raw part may have its number.
+TEST(SecondVersions, AreNotSeenInACutThatHasNoNameYet) {
+  Cluster cluster(1);
+  cluster.run([&] {
+    const System system = System("job", 20, 1).in_run("one");
+    cluster.upload("a1", system).value();
+    const auto put_beside_a_cut = [&](Worker& w) {
+      const Buffer cut = Buffer::copy_of("a cut");
+      w.store().put({bucket_of(w, "matrix", "job"), 0, sha256(cut.view())}, cut, "a", "a1").value();
+      w.uploads().put_matrix_part(system.parts[0]).value();
+      return w.table().get("job");
+    };
+    EXPECT_FALSE(cluster.at("a1", put_beside_a_cut)->uploads(0).contradicted());
+  });
+}
+
 TEST(SharedUploads, OutliveTheVotersUntilTheyHaveExpired) {
   Cluster cluster(1);
   cluster.settings.upload_expiry_s = 300;
