@@ -21,8 +21,8 @@ The numbers are names, and only roughly an order.
 | why the answer can come before the acknowledgement | [The solve starts on one copy](1240-the-solve-starts-on-one-copy.md). [3810](3810-classes-of-traffic.md) replaces its wait for idle workers |
 | how a matrix is ordered without coordinates | [Ordering from the entries alone, and what hostile matrices did to it](0471-ordering-and-the-sample.md) |
 | how most unknowns are eliminated at once | [Skeleton rounds from the tiles alone](1300-skeleton-rounds-from-tiles.md) |
-| why a pause or a crash costs little | [The low-rank LU runs on two rings of workers, each of which holds every block column once](0460-a-team-of-twins.md) |
-| why A is read only two or three times | [Two exact passes, with an iteration on the fine copy before each](1340-iterating-on-the-fine-copy.md) |
+| why a pause or a crash costs little | [The low-rank LU runs on two rings of workers, each of which holds every block column once](0460-a-team-of-twins.md). In a root, [the steps overlap](4040-the-roots-steps-overlap.md) |
+| why A is read only two or three times | [Two exact passes, with an iteration on the fine copy before each](1340-iterating-on-the-fine-copy.md). A coded matrix needs [only one](4000-one-exact-pass.md) |
 | how a design change is stored | [Where a patch lies](1445-where-a-patch-lies.md) |
 | how users' programs are contained | [The sandbox of a model](1400-the-sandbox.md) |
 | why the gate can trust a computed matrix | [One matrix from many evaluations](1416-one-matrix-from-many-evaluations.md) |
@@ -32,5 +32,5 @@ The numbers are names, and only roughly an order.
 ## The rest
 
 - [Every decision and measurement](decisions.md), by subject.
-- [Where the time goes at the full size](3700-where-the-time-goes-at-the-full-size.md).
+- [Where the time goes at the full size](3700-where-the-time-goes-at-the-full-size.md), and [from coded tiles](4210-where-the-time-goes-from-coded-tiles.md).
 - [Bug reports and independent checks](bugs.md).
