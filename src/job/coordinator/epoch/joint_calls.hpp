@@ -33,15 +33,23 @@ class JointCall {
  public:
   using Call = std::function<Reply(numeric::View<const E>)>;
 
-  Reply make(const Call& call, numeric::View<const E> columns, const Index& searches) {
+  // `in_calls` counts the searches that wait for a call of any kind. One that is still at its arithmetic is
+  // worth as long a wait as the call that it would save.
+  Reply make(const Call& call, numeric::View<const E> columns, const Index& searches, Index& in_calls) {
     constexpr Seconds kForTheOthers{0.02};  // whose arithmetic since the last reply takes turns with its own
     const auto request = std::make_shared<Request>(Request{columns});
     waiting_.push_back(request);
+    const std::shared_ptr<void> counted(&++in_calls, [](Index* count) { --*count; });
     arrived_.notify();
     const auto turn = turn_.acquire();
     if (!request->reply) {
-      arrived_.wait_for(kForTheOthers, [&] { return std::ssize(waiting_) >= searches; });
+      const Instant latest = now() + last_took_;
+      do {
+        arrived_.wait_for(kForTheOthers, [&] { return std::ssize(waiting_) >= searches; });
+      } while (in_calls < searches && now() < latest);
+      const Instant began = now();
       ask_for_all(call);
+      last_took_ = now() - began;
     }
     return std::move(*request->reply).value();
   }
@@ -74,6 +82,7 @@ class JointCall {
 
   std::list<std::weak_ptr<Request>> waiting_;
   Signal arrived_;
+  Seconds last_took_{};
   Semaphore turn_{1};
 };
 
@@ -81,10 +90,11 @@ class JointCall {
 template <numeric::Entry E>
 void make_calls_joint(numeric::RemoteSystem<E>& system, const Index& searches) {
   using Columns = numeric::View<const E>;
+  const auto in_calls = std::make_shared<Index>(0);
   const auto joint = [&]<class Reply, class Kind>(std::function<Reply(Kind, Columns)> call) {
     const auto calls = std::make_shared<std::map<Kind, JointCall<E, Reply>>>();
-    return [call, calls, count = &searches](Kind kind, Columns x) {
-      return (*calls)[kind].make([&](Columns all) { return call(kind, all); }, x, *count);
+    return [call, calls, in_calls, count = &searches](Kind kind, Columns x) {
+      return (*calls)[kind].make([&](Columns all) { return call(kind, all); }, x, *count, *in_calls);
     };
   };
   system.solve = joint(system.solve);
