@@ -85,7 +85,8 @@ Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store:
   // Those wait for an operator, and hold nobody up.
   std::erase_if(counted.line.waiting_ahead,
                 [&](const OpenClaim& upload) { return ledger.is_hopeless(upload.claim, room); });
-  if (counted.line.uploads().size() < line.uploads().size()) room = measure(claim, counted);
+  // Only if it must be: room that has just come free would go to this upload, though it is theirs.
+  if (counted.buckets(claim) != ledger.buckets(claim)) room = measure(claim, counted);
 
   if (counted.needed(claim) > room.free + room.stored) room.stored += room_of_pieces(job, claim);
   const auto shortage = counted.shortage(claim, room);
