@@ -39,7 +39,7 @@ class LongStage : public testing::Test {
   void refine_for_two_budgets(pb::Method method) {
     submit(method, 320, "dam", Seconds(0.02));
     run_until([](const pb::Job& job) { return job.progress().phase() == "refining"; });
-    set_work_time(Seconds(1));
+    set_work_time(Seconds(method == pb::DENSE ? 1 : 1.5));  // low rank makes fewer calls
     run_until([](const pb::Job& job) { return job.timing().refine_s() > 2 * kBudgetS; });
   }
 
