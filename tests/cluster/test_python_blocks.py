@@ -2,13 +2,16 @@
 
 import threading
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 from common import new_id
+from test_coded_uploads import tapping
 
 import farsolve
+from farsolve_lab import Cluster
 from farsolve_lab.system import Array
 
 pytestmark = pytest.mark.usefixtures("configured")
@@ -54,6 +57,27 @@ def test_each_entry_is_asked_for_once_by_the_callers_thread(way: Way, n: int, dt
 
 def identity(rows: Array, cols: Array) -> Array:
     return np.equal.outer(rows, cols).astype(float)
+
+
+def test_a_small_matrix_is_not_computed_again_for_a_part_that_is_sent_again(cluster: Cluster,
+                                                                            scratch: Path) -> None:
+    asked: list[int] = []
+    broken: list[str] = []
+
+    def f(rows: Array, cols: Array) -> Array:
+        asked.extend(rows)
+        return identity(rows, cols)
+
+    def break_once(path: str, body: bytes) -> str:
+        if "/matrix/0?" in path and not broken:
+            broken.append(path)
+            raise ConnectionError
+        return path
+
+    with tapping(cluster, scratch) as tap:
+        tap.redirect = break_once
+        assert tap.client.solve(farsolve.Blocks(f, 1100), np.ones(1100)) == pytest.approx(1)
+    assert broken and sorted(asked) == list(range(1100))
 
 
 @every_way

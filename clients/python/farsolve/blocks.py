@@ -2,6 +2,7 @@
 
 from __future__ import annotations  # or help() would spell out every alias
 
+import itertools
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -10,6 +11,8 @@ from numpy.typing import ArrayLike, DTypeLike
 from .arrays import Array, as_array, is_single, travels_as
 from .errors import InvalidInput
 from .sources import SLAB_BYTES, Source
+
+KEPT_BYTES = 16 << 20  # a matrix up to this size is computed only once, whatever has to be sent again
 
 
 class Blocks:
@@ -39,28 +42,31 @@ class Computed(Source):
     def __init__(self, matrix: Blocks, rows: range) -> None:
         self._matrix, self._rows = matrix, rows
         self._describe("A", matrix.dtype, (len(rows), matrix.n), cheap_rows=True, takes_lists=True)
-        self._top: Array | None = None  # the library names an upload after it, before it reads the parts
+        # The library names an upload after its first row, and reads again what it has to send again.
+        self._kept: dict[int, Array] = {}
+        self._keeps_all = len(rows) * matrix.n * self.dtype.itemsize <= KEPT_BYTES
 
     def blocks(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
         return self.listed_blocks(list(range(first_row, first_row + rows)))
 
     def listed_blocks(self, rows: list[int]) -> Iterator[Array]:
-        wanted = np.array(rows) + self._rows.start
-        if rows == [0] and self._top is None:
-            self._top = self._compute(wanted).copy()  # f may use its memory again
-        if self._top is not None and 0 in rows:
-            place = rows.index(0)
-            yield from self._in_slabs(wanted[:place])
-            yield self._top
-            wanted = wanted[place + 1:]
-        yield from self._in_slabs(wanted)
+        for are_kept, some in itertools.groupby(rows, self._kept.__contains__):
+            if are_kept:
+                yield np.array([self._kept[row] for row in some])
+            else:
+                yield from self._in_slabs(list(some), keeps=self._keeps_all or rows == [0])
 
-    def _in_slabs(self, rows: Array) -> Iterator[Array]:
+    def _in_slabs(self, rows: list[int], keeps: bool) -> Iterator[Array]:
         # None is square, so that the transpose of a block has the wrong shape.
         n = self._matrix.n
         height = max(1, min(SLAB_BYTES // (n * self.dtype.itemsize), -(-n // 2)))
         for first in range(0, len(rows), height):
-            yield self._compute(rows[first:first + height])
+            some = rows[first:first + height]
+            block = self._compute(np.array(some) + self._rows.start)
+            if keeps:
+                self._kept.update(zip(some, block.copy()))  # f may use its memory again
+            yield block
+            del block  # before the next is computed
 
     def _compute(self, rows: Array) -> Array:
         n, stated = self._matrix.n, self._matrix.dtype
