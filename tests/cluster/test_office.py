@@ -126,11 +126,11 @@ def test_no_upload_is_faster_than_its_cap(cluster: Cluster, scratch: Path) -> No
     assert np.allclose(a @ job.result(), b)
 
 
-def test_status_gives_the_time_left_and_then_that_the_sender_is_silent(new_cluster: NewCluster, scratch: Path,
-                                                                       example: Example) -> None:
-    cluster, system = new_cluster(workers=4, settings={"upload_expiry_s": 300}), example("random", 3000)
+def test_status_gives_the_time_left_and_then_that_the_sender_is_silent(new_cluster: NewCluster,
+                                                                       scratch: Path) -> None:
+    cluster = new_cluster(workers=4, settings={"upload_expiry_s": 300})
     office = in_office(cluster, scratch, "max_upload_mbit = 80")
-    sender = office.start("submit", system.a, system.b, id="slow")
+    sender = office.start("submit", "--example", "random", "--n", 8000, id="slow")  # for 51.2 s at least
 
     def has_an_end(job: Json) -> bool:
         return bool(job.get("senders", {}).get("remaining_s"))
@@ -140,7 +140,7 @@ def test_status_gives_the_time_left_and_then_that_the_sender_is_silent(new_clust
     finally:
         sender.kill()
     # Nothing arrives faster than the cap.
-    assert job["senders"]["remaining_s"] > 0.5 * (1 - job["fraction"]) * 7.2 and not job["senders"]["silent"]
+    assert job["senders"]["remaining_s"] > 0.5 * (1 - job["fraction"]) * 51.2 and not job["senders"]["silent"]
     assert not has_an_end(cluster.watch("slow", lambda job: job["senders"]["silent"]))
     assert "no sender has been heard for" in cluster.run("status", "slow").stdout
     assert "no sender has been heard for" in farsolve.Client(cluster.config).attach("slow").report()
