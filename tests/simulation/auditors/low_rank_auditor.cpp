@@ -80,8 +80,9 @@ LowRankReplay& LowRankAuditor::replay_of(Epoch epoch, bool rounds) {
 
 // Twins may part, but all that an epoch saves or solves with lies on one chain.
 void LowRankAuditor::check_one_history(Epoch epoch, PanelDigest digest, std::string_view whose) {
-  if (is_excused(epoch)) return epochs_.at(epoch)->sealed.check_relied_on(epoch, digest, whose);
-  if (!relied_on_[epoch].insert(digest).second) return;
+  if (is_excused(epoch) || (factoring_roots_.contains(epoch) && epochs_.at(epoch)->has_altered_band))
+    epochs_.at(epoch)->sealed.check_relied_on(epoch, digest, whose);
+  if (is_excused(epoch) || !relied_on_[epoch].insert(digest).second) return;
   for (const PanelDigest other : relied_on_[epoch])
     expect(!replay_of(epoch).conflict(digest, other), "epoch {} has two histories: see {}", epoch, whose);
 }
@@ -150,8 +151,13 @@ void LowRankAuditor::check_panel(const Event& reply, const wire::GetPanel& reque
     const Panel panel = Panel::decode(replay.tiling(), bytes);
     reply.packet_was_altered ? replay.admit(panel) : replay.check(panel, reply.from);
   } else if (replay.bands().count(request.step()) > 1) {
-    // A band is judged by the panels that are made of it. Who has mixed it with which others is not known.
-    epochs_.at(request.epoch())->rounds_excused |= reply.packet_was_altered;
+    // A band is judged by the panels that are made of it. With which others an altered one is joined is not
+    // known, so its step may have any digest. A panel that names a known history must still follow from that.
+    if (reply.packet_was_altered) {
+      replay.excuse(request.step());
+      epochs_.at(request.epoch())->has_altered_band = true;
+      probe("audit.altered_band");
+    }
     probe("audit.band");
   } else {
     const Multipliers multipliers(replay.tiling(), bytes);

@@ -30,6 +30,7 @@ class LowRankAuditor {
     std::optional<LowRankReplay> with_rounds = {};
     // Some worker got other numbers for a skeleton task. From then on only digests can be judged.
     bool rounds_excused = false;
+    bool has_altered_band = false;  // so the root may have histories that the replay does not know
     SealedRounds sealed = {};
   };
   struct Checkpoint {
