@@ -23,14 +23,14 @@ The team was also sized anew. Its model had rounded a worker's strips up, which 
 
 ## With those mended (e96305c5)
 
-**The answer came after 474 s, the solve took 93, and the acknowledgement followed after 33.** A took 82.5 GB. No worker held over 1.5 GB of memory, and the residual was 7e-16.
+**The answer came after 474 s, the solve took 93, and the acknowledgement followed after 34.** A took 82.5 GB. No worker held over 1.5 GB of memory, and the residual was 7e-16.
 
 | seconds | measured | limit | how the limit is counted |
 |---|---|---|---|
-| upload | 379 | 246 | The sender's eight cores were in user mode for 65% of it. Its host stole 13%, and the network took 11% |
-| last byte to answer | 95 | about 25 | 33 GB for compressing and 20 for the fine copy at 50 MB/s a worker, 5 s each way; one decoding, 3; the chains of the rounds and the root, 4; 13 steps of 0.4 s; and 3 to start and end |
+| upload | 373 | 246 | The sender's eight cores were in user mode for 65% of it. Its host stole 13%, and the network took 11% |
+| last byte to answer | 99, of which the commit 6.6 | about 25 | 33 GB for compressing and 20 for the fine copy at 50 MB/s a worker, 5 s each way; one decoding, 3; the chains of the rounds and the root, 4; 13 steps of 0.4 s; and 3 to start and end |
 
-So the whole wait is 1.7 times its limit, and **the solve is nearly four times this design's.** The aim of 25 s is that limit itself.
+So the whole wait is 1.7 times its limit, and **the solve is four times this design's.** The aim of 25 s is that limit itself.
 
 | phase | machines | began | half | 90% | last | computing | sending | on disk | idle | stolen | one task: median; slowest 1% | the last machine |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
@@ -54,11 +54,11 @@ So the whole wait is 1.7 times its limit, and **the solve is nearly four times t
 | compressing | 26 | 35.8 | 28.6 |
 | rounds and root | 19.5 | 15.7 | 10.0 |
 | refining | 60 | 74.2 | 33.8 |
-| from the answer to the acknowledgement | 72 | 304 | 33 |
+| from the answer to the acknowledgement | 72 | 304 | 34 |
 | one load case, with pauses | 51, behind 1 Gbit/s | 51 | 39 |
 | a hundred | 292, likewise | 244 | 160 |
 
-The one load case took two exact passes, and so did some batches of the hundred.
+All answers passed the check. The one load case took two exact passes, and so did some batches of the hundred.
 
 ## What stands in the way
 
@@ -67,7 +67,8 @@ The one load case took two exact passes, and so did some batches of the hundred.
 | 130 of the upload | The sender's cores, which also generate A. With early parity it took 379 s, and without 317, on other machines: whether parity slows it is not known | 11% idle, against 7% |
 | 20 | Compressing fetches 131 MB for a block, mostly for the fine copy. The coded factors saved decoding, and no bytes | The median block fetches for 9.2 s and works for 1.2; the last takes twice as long |
 | 17 | 26 solves and products in a row, each of which meets a pause or a slow holder | 0.8 and 0.9 s each, with the workers 78% idle |
-| 8 | The start, which got slower. About 6 s pass between leaving the queue and the roll call, and the cause is not known | The job's log; 4 s in the first run |
+| 8 | The start, which got slower. About 6 s pass between leaving the queue and the roll call. Probably the epoch gave up its haste, as it does if a part shows no holder | The job's log. In the first run it was 4 s, and the coordinator counted one such case |
+| 4 | The commit, whose inventory now meets early parity on every worker | 6.6 s, against 2.3 in the first run |
 | 8 | The tails of three passes | The last machine takes two to three times the median's time |
 | 6 | Scales and largest entries are still a round each, and each waits for a stopped worker. Then the coordinator alone orders for 2.2 s | The table |
 | 80 of a hundred loads | Each pass brings 200 MB of x to every reader | 19 s for a near pass, and 23 to 28 for an exact one |

@@ -634,3 +634,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 3880 [A lost cut is made again under the id that brought the matrix](3880-a-cut-outlives-its-job-id.md)
 - 3900 [Two tests that early second copies outran](3900-two-tests-that-early-second-copies-outran.md)
 - 4120 [The FP64 rung lost its copy in a fault, and called a sound model free to move](4120-the-fp64-rung-lost-its-copy-in-a-fault.md)
+- 4180 [A check of the solve from coded tiles found one false refusal, and no wrong x](4180-a-check-of-the-solve-from-coded-tiles.md)
