@@ -22,8 +22,10 @@ std::shared_ptr<void> Transfers::announce(const Key& key) {
 }
 
 Bytes Transfers::arrived(const Key& key) {
-  constexpr Seconds kUsualWaitForRoom{2};
+  constexpr Seconds kUsualWaitForRoom{2}, kForTheRest{0.5};
   changed_.wait_for(kUsualWaitForRoom, [&] { return arriving_.contains(key) || !announced_.contains(key); });
+  // What did not fit into the socket while the request waited is still on its way.
+  changed_.wait_for(kForTheRest, [&] { return !arriving_.contains(key); });
   return stop(key);
 }
 
