@@ -17,6 +17,7 @@ An independent check of ec95a2c9 to e96305c5, on local clusters on four busy cor
 Two versions of a raw part have one size, so the store now compares that too. Reading the record again would leave a shorter race. With two senders that start together, 3 runs of 12 were refused, and now 0 of 48.
 
 **The auditor of the root** excused a whole attempt, skeleton tasks included, once a band was altered on its way. It now excuses only that step.
+The two campaigns with rounds pass, but only 2 of their seeds were seen to alter a band. A variant that alters multipliers in every scenario did so in 20 seeds of 120, and that auditor raised no alarm. Two of its seeds failed for recovering in a scenario without faults, which the variant itself causes.
 
 **Open.**
 
@@ -24,4 +25,4 @@ Two versions of a raw part have one size, so the store now compares that too. Re
 - Three workers were added to eight, and 3 s later all lost power, and half or more of the first eight stayed away. The cluster then waited for those. When the cut came after 30 s, it went on.
 - Once, `antennas` took 30 passes coded and 10 raw. In eight more runs, without sketches and rounds, they differed by one at most.
 
-**Not shown.** At these sizes few of a model's leaves serve a near product, so only the smooth kernels, coded in a tenth of their bytes, can have tried those hard. Most rows ran before the last changes to near passes. No run showed a slab coded anew with other bytes.
+**Not shown.** At these sizes few of a model's leaves serve a near product, so only the smooth kernels, coded in a tenth of their bytes, can have tried those hard. Only those 16 kernels, the six wipes, the line and the audit ran after the last changes to near passes. No run showed a slab coded anew with other bytes.
