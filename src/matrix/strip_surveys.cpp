@@ -13,6 +13,15 @@ namespace {
 constexpr Index kMostUnknowns = 1'500'000, kMostMatrices = 64;
 constexpr Bytes kMostBytes = 128 * kMiB;
 
+// A survey on arrival yields to all else, and on a busy worker can take a minute. A solve then makes its own.
+Semaphore::Permit await_turn(Semaphore& turn) {
+  constexpr Seconds kLongestWaitOfSolve{2};
+  if (yields(traffic_class())) return turn.acquire();
+  Semaphore::Permit permit;
+  race({[&] { permit = turn.acquire(); }, [&] { sleep_for(kLongestWaitOfSolve); }}).value();
+  return permit;
+}
+
 }  // namespace
 
 void SlabSurvey::add(codec::ConstTile tile) {
@@ -94,7 +103,7 @@ std::shared_ptr<const StripSurvey> StripSurveys::of(const Rows& rows, const Part
 
 bool StripSurveys::make(Matrix& matrix, const Rows& rows, const Part& part) {
   Strip& strip = matrix.strips[part.index];
-  const auto turn = strip.turn.acquire();
+  const auto turn = await_turn(strip.turn);
   if (strip.survey && strip.survey->mark == mark_of(part.digest)) return false;
   const Index height = matrix.shape.rows_in(part.index);
   StripSurvey made{mark_of(part.digest), numeric::RowMagnitudes(height)};

@@ -11,7 +11,7 @@ using numeric::Equilibrations;
 
 constexpr Index kColumnsPerSum = 1'000'000;  // over all workers
 constexpr Index kStandIns = 2;
-constexpr Patience kPatience{Seconds(0.2)};
+constexpr Patience kPatience{Seconds(0.2)}, kWithHolder{kPatience.quiet, Seconds(3)};
 
 // A worker sends a message for each, so there are few even among a thousand.
 Index slices_for(Index n, Index workers) {
@@ -166,7 +166,7 @@ Buffer ScaleSums::add_up(const wire::GetScales& request) {
     wire::GetScales of_one = plain;
     of_one.set_share(i);
     std::vector<Candidate> holders;
-    for (const WorkerId worker : workers) holders.push_back({worker, kPatience});
+    for (const WorkerId worker : workers) holders.push_back({worker, kWithHolder});
     const auto ask = [&](WorkerId worker) { return peers_.call<wire::Done>(worker, of_one)->payload; };
     const Buffer slice = holders.size() == 1 ? ask(workers[0]) : peers_.ask_any(holders, ask).value();
     arrived.push_back(slice);
