@@ -72,3 +72,20 @@ All answers passed the check. The one load case took two exact passes, and so di
 | 8 | The tails of three passes | The last machine takes two to three times the median's time |
 | 6 | Scales and largest entries are still a round each, and each waits for a stopped worker. Then the coordinator alone orders for 2.2 s | The table |
 | 80 of a hundred loads | Each pass brings 200 MB of x to every reader | 19 s for a near pass, and 23 to 28 for an exact one |
+
+## On one machine, beside e786603f
+
+`dam` of 48,000 on 16 pinned workers of a quiet machine with 32 EPYC cores, by the commands of 3700 with seeds 91 and 92. The two commits took turns, and every x was checked. The host made ours wait 36, 123 and 9 s for its cores, and the older ones 6, 15 and 3.
+
+| seconds | e786603f | e96305c5 |
+|---|---|---|
+| 1 Gbit/s: the answer | 161.0, 161.3, 161.0 | **61.6, 60.9, 60.8** |
+| its upload | 149.0, 149.0, 149.0 | 44.1, 44.6, 43.1 |
+| its solve | 11.4, 11.7, 11.4 | 16.8, 15.7, 16.9 |
+| no cap: the answer | **24.5, 17.6, 18.5** | 24.4, 27.6, 21.8 |
+| its upload | 11.4, 6.1, 6.4 | 10.0, 12.1, 9.2 |
+| until its factoring | 4.9, 5.0, 4.6 | 7.1, 6.6, 5.8 |
+| its factoring | 3.5, 2.6, 2.5 | 1.9, 2.5, 1.8 |
+
+With no cap the wait was 36 s at eb85cb0a, so [measuring the line](4080-the-line-is-measured-beside-the-order.md) has closed most of that gap. Its errors are e786603f's and its load cases as quick, so we take it that A went raw.
+The quietest run is still 3 to 4 s behind. Most of that is in the upload, where the probe and the search for an order come first.
