@@ -60,6 +60,8 @@ So the whole wait is 1.7 times its limit, and **the solve is four times this des
 
 All answers passed the check. The one load case took two exact passes, and so did some batches of the hundred.
 
+The same machines then played [the peak](4211-the-peak-at-the-full-size.md), which went far worse.
+
 ## What stands in the way
 
 | seconds at stake | what | the measurement |

@@ -393,3 +393,4 @@
 - 4161 [The report ranks the time, and workers serve the runbook](4161-the-report-ranks-the-time-and-workers-serve-the-runbook.md)
 - 4200 [History costs what has changed](4200-history-costs-what-has-changed.md)
 - 4210 [Where the time goes from coded tiles](4210-where-the-time-goes-from-coded-tiles.md)
+- 4211 [The peak at the full size: no answer in twenty minutes](4211-the-peak-at-the-full-size.md)
