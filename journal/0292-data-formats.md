@@ -1,5 +1,7 @@
 # Versions of what nodes keep
 
+**Replaced in part:** [3430](3430-an-upgrade-can-be-undone-until-it-is-finished.md) stamps a record with the oldest format that can read it, and lets an upgrade be undone until it is finished.
+
 **Problem.** Everything that cannot be read counted as damage, and damage is repaired. So an older release, started on a newer disk, would have deleted segments
 whose records it could not parse, and written a new state over a voter's. On a newer etcd it would have found no job under the old key, and collected its matrix.
 

@@ -1,5 +1,7 @@
 # The low-rank LU runs on two rings of workers, each of which holds every block column once
 
+**Replaced in part:** in the root of skeleton rounds, [4040](4040-the-roots-steps-overlap.md) lets the steps overlap.
+
 **Problem.** The dense factorisation moves 15 GB to every worker, and each step waits twice for sixteen workers, of which one is usually paused.
 Compressed, `dam` at 64,000 has 0.4 GB of factors instead of 16. What is left is a chain of 125 to 250 short steps, so the layout must be chosen for latency and for pauses, and not for flops.
 

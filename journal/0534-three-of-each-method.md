@@ -1,5 +1,7 @@
 # Three jobs of each method on a worker
 
+**Replaced in part:** [4320](4320-few-large-jobs-at-once-each-on-its-team.md) admits large low-rank jobs by their teams, and gives smaller jobs places of their own.
+
 **Problem.** In the compressed day on 64 machines, three dense jobs held every worker's three places for minutes, and mostly waited for paused workers and recoveries. The cores were 55 to 70% idle, while
 low-rank jobs and load cases of under a minute queued for up to 275 s.
 

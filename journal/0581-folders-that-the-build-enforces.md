@@ -3,7 +3,7 @@
 **Problem.** `solve`, `control`, `store`, `lu`, `numeric` and `core` had 47 to 140 files each, and no grouping. The order of the layers was only a sentence in
 the documents: every target had all of `src/` on its include path, so a forbidden include compiled, and failed to link only if it called something.
 
-**The folders** are in [the architecture](../docs/design.md#where-to-read). Namespaces follow the top-level folders, and `tests/unit` is laid out alike.
+**The folders** are in [the architecture](../docs/source.md#where-to-read). Namespaces follow the top-level folders, and `tests/unit` is laid out alike.
 Four knots had to be cut first, each by moving declarations unchanged:
 
 | knot | cut |

@@ -1,5 +1,7 @@
 # Two questions for the verdict
 
+**Replaced in part:** [3100](3100-what-every-entry-shows-counts.md) decides how the error of the entries is found, and [3102](3102-an-error-of-a-tenth-in-any-scales.md) when scales can lift a refusal. The two questions stand.
+
 **The problem.** A job could exit 0 with an x that was 100% or 470% from the exact solution, and only warn. A floating body saved as float32 moved 330 km "with five digits".
 Unit loads on `dam` were said to have 4 digits and had 13. And the search for unit-free scales (0646, 0792, 0914) had to guess whether a tiny entry is noise or a unit: each fitted threshold traded one false verdict for another.
 

@@ -1,5 +1,7 @@
 # The solve starts on one copy
 
+**Replaced in part:** [3810](3810-classes-of-traffic.md) removes the second copy's wait for an idle worker.
+
 **The problem.** A part was answered once it was at two sites. So every byte crossed a link before the solve could start, and with the rows spread evenly, most crossed two.
 Yet nothing is promised before the acknowledgement, and a sender that stays can send a part again. [docs/store.md](../docs/design.md#the-upload) has the design.
 

@@ -1,5 +1,7 @@
 # Two exact passes, with an iteration on the fine copy before each
 
+**Replaced in part:** a coded matrix takes only one exact pass, by [4000](4000-one-exact-pass.md).
+
 **Problem.** Every step of refinement read all of A: 7 passes for `dam`, 9 to 15 for harder models, and 13 to 65 for a patch test. Rougher factors would have made that worse.
 
 **Decision.** The outer refinement and the gate are as they were, and see only exact products. One solve through the factors has become an inner iteration on the copy: flexible block GCR, preconditioned by them.

@@ -1,5 +1,7 @@
 # Text and packed integers are judged by the digits that they have
 
+**Replaced in part:** [3100](3100-what-every-entry-shows-counts.md) reads the digits from the numbers in the workers, whatever the file.
+
 **Problem.** A floating body saved with eight digits is held by its own rounding. It counted as float64, so it was solved, 19% to 120% from its motion ([1130](1130-a-check-of-the-verdict-and-the-readers.md)).
 We had left that to `--entry-error`, since short text may be exact. But a wrong x by default is a bug.
 

@@ -1,5 +1,7 @@
 # A solve on held factors is one request
 
+**Replaced in part:** [4062](4062-a-resident-in-fp64.md) gives a resident FP64 factors where it has the room.
+
 **Problem.** A program whose next b depends on the last x paid for a whole job at each step: a record, an upload of b, a place in the queue, an epoch and a stored x.
 At n = 8,000, on 16 workers at four sites 25 to 40 ms apart, the last release took 3.6 s a step, and 41 s for 1,000 unit loads. The aims were 0.4 s and 4 s.
 

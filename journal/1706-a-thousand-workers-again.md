@@ -1,5 +1,7 @@
 # A thousand workers again
 
+**Replaced in part:** [3790](3790-a-team-of-pairs.md) chooses the workers that hold a large matrix.
+
 **The cluster.** The 256 one-core machines of [1705](1705-what-had-never-been-run.md). The eight with voters had one worker each, and the others four, with `memory_mb` at 900.
 That is a handicap against 64 workers with a core each, and it says nothing of a network of 1,000 machines. A thousand machines would have cost as much as all our other runs.
 

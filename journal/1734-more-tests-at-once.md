@@ -1,5 +1,7 @@
 # More tests at once gained little
 
+**Replaced in part:** [3400](3400-cores-for-each-test.md) measured the tests again, and gives each its own cores.
+
 **Problem.** The suite should take 15 minutes on 32 cores. Its tests on real clusters took about 17, eleven at a time. We guessed that they mostly wait.
 
 **Tried.** Twenty processes, of which eleven were sure of a seat. Another could start a test only while 40% of the processors were idle. The code is `tests/cluster/turns.py` at 0b95174e.

@@ -1,5 +1,7 @@
 # An unshare on full disks ended other shares
 
+**Replaced in part:** [3501](3501-the-record-of-shares-is-never-erased.md) never erases the record of shares.
+
 **Found by** reading.
 
 **How it showed.** If the voters were then lost, the job's other shares and its renewed pin went too.

@@ -1,5 +1,7 @@
 # Removed workers founded without the members
 
+**Replaced in part:** [3200](3200-a-majority-proves-nothing-without-the-voters.md) deletes its wait for draining witnesses, and the automatic import.
+
 **Found by** an independent check of the operator's tools ([2102](2102-old-disks-joined-with-void-records.md)).
 
 **How it showed.** Most workers were removed, and later every voter lost its disk. The removed ones started first and served. Jobs from after the removal were unknown, even once the members were back, until `recover --import`.

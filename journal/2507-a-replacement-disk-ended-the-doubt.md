@@ -1,5 +1,7 @@
 # A replacement disk ended the doubt
 
+**Replaced in part:** [3201](3201-no-import-gives-access.md) deletes the counting that ended a suspension. No import gives access.
+
 **Found by** an independent check of the operator's tools.
 
 **How it showed.** After a forced recovery the lost workers got new disks. One was later given up and imported, and a removed admin's token worked again.

@@ -1,5 +1,7 @@
 # A doubt ended by an old roster
 
+**Replaced in part:** [3201](3201-no-import-gives-access.md) deletes the counting that ended a suspension. No import gives access.
+
 **Found by** an independent check of the operator's tools.
 
 **How it showed.** The survivors of a forced recovery had missed the cluster's growth. One import then ended the suspension, and a revoked token worked.

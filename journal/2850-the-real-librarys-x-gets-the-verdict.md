@@ -1,5 +1,7 @@
 # The x of a matrix that was left to the real library got no verdict
 
+**Replaced in part:** [3250](3250-the-stand-ins-second-solver-is-gone.md) deletes the stand-ins' second solver.
+
 **Left open** in [2675](2675-the-real-library-solved-a-floating-body.md), and caused by [2651](2651-earlier-matrices-gave-way.md). A rounded floating body got an x from `?gesv`, and any floating body from `p?gesv`.
 An independent check also found that `?gesv` refused a sound matrix if room returned meanwhile: the real routine called our `?getrf`, which then went to the cluster.
 

@@ -1,5 +1,7 @@
 # Importing retired workers ended a doubt
 
+**Replaced in part:** [3201](3201-no-import-gives-access.md) deletes the counting that ended a suspension. No import gives access.
+
 **Found by** an independent check of the operator's tools.
 
 **How it showed.** The survivor of a forced recovery had missed the retirement of two workers of five. Importing those ended the suspension, and a removed admin's token and an ended share worked again.

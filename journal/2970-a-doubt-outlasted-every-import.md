@@ -1,5 +1,7 @@
 # A doubt outlasted the import of every member
 
+**Replaced in part:** [3201](3201-no-import-gives-access.md) deletes the counting that ended a suspension. No import gives access.
+
 **Found by** an independent check of [2956](2956-retired-workers-ended-a-doubt.md), which caused it.
 
 **How it showed.** The survivor of a forced recovery had missed the retirement of two workers of five. Both other members were imported, and the tokens stayed suspended.

@@ -1,5 +1,7 @@
 # Two larger shapes waited for each other for good
 
+**Replaced in part:** [3503](3503-flushed-rows-wait-for-nobody-and-go-for-nobody.md) lets each run expire by itself.
+
 **Found by** an independent check of [2801](2801-a-larger-shape-cost-another-runs-rows.md), which caused it.
 
 **How it showed.** Two ids with abandoned runs were solved with a larger n, which fitted beside only one of those runs. Neither ever got room.

@@ -1,5 +1,7 @@
 # A doubt ended while half of the workers were unheard
 
+**Replaced in part:** [3201](3201-no-import-gives-access.md) deletes the counting that ended a suspension. No import gives access.
+
 **Found by** an independent check of [2956](2956-retired-workers-ended-a-doubt.md).
 
 **How it showed.** Of four workers in sites of 2, 1 and 1, two confirmed an admin's removal. A third was forced to recover, the fourth was imported, and that admin's token worked again.

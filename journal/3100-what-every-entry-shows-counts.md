@@ -1,5 +1,7 @@
 # What every entry shows counts as its error, and the statistics go
 
+**Replaced in part:** [3110](3110-the-guesses-that-were-not-needless.md) restores some of the tests for noise and rounding.
+
 **The problem.** Rounded numbers that were saved as float64 decided x in silence: a cantilever of six members in four digits, or a beam without supports in seven.
 At the same time 32 of 180 exact frames were refused, 13 of them only now and then, and a sound coupling of finite and boundary elements by 2 jobs of 10.
 Both came from one design: 2,800 lines tried to tell rounded numbers from exact ones, by statistics on columns that were drawn at random. Text had a simpler rule of its own, in the client.

@@ -1,5 +1,7 @@
 # One decoding a round
 
+**Replaced in part:** [4021](4021-compressing-from-the-coded-factors.md) compresses from the coded factors, and [4000](4000-one-exact-pass.md) needs only one exact pass.
+
 **Problem.** A block's compressor asks readers for sketches of its rows, perhaps for wider ones, and then for skeleton rows ([1281](1281-strips-pull-their-rows.md)). A row of a coded strip costs the decoding of the whole strip: 1 GB and half a second at n = 250,000.
 There a strip has rows of 5.8 blocks ([3770](3770-the-senders-strips-are-not-the-solvers-blocks.md)), so two rounds would decode it 12 times, and each would scatter a gigabyte into whole rows.
 

@@ -2,16 +2,16 @@
 
 One file for each decision: the problem, the options with what they measured, the choice, and what failed. An entry describes the code of its
 day, and its figures are of that day too. [The manual](../README.md#the-manual) describes the present. Entries before 0580 use [names that have since changed](0580-the-names-that-the-field-uses.md).
-The numbers are names, and only roughly an order.
+The numbers are names, and only roughly an order. An entry that a later one replaces says so under its title, and in the index.
 
 ## The twenty decisions that shape the system
 
 | to learn | read |
 |---|---|
 | why the pivoting takes no shortcuts | [The tournament, and the rules that it must keep](0355-the-tournament.md) |
+| how a matrix travels in a fifth of its bytes | [A tile is factors and a residual](3600-a-tile-is-factors-and-a-residual.md), and [a keyed sum](3671-a-matrix-is-a-keyed-sum.md) identifies the matrix in any form |
 | why all of a node runs on one loop | [One loop of fibers a node, behind seams](0001-architecture.md) |
-| why a checkpoint is so small | [The panel log holds only the winners' ids, and lives in etcd](0003-the-log-is-only-ids.md) |
-| why rounding decides whether a recovery works | [A replay must agree to the last bit](0163-replays-to-the-last-bit.md) |
+| why a dense checkpoint is so small | [The panel log holds only the winners' ids, and lives in etcd](0003-the-log-is-only-ids.md), so [a replay must agree to the last bit](0163-replays-to-the-last-bit.md) |
 | how data outlives a minority of the workers | [Two copies, and one code across all workers](0040-store-code.md) |
 | why history cannot fork | [Generations: the workers agree on one history](1000-generations.md), tightened by [3200](3200-a-majority-proves-nothing-without-the-voters.md) |
 | why etcd never restarts from its disk | [A member lives as long as its process](1011-a-member-lives-as-long-as-its-process.md) |
@@ -24,8 +24,8 @@ The numbers are names, and only roughly an order.
 | why a pause or a crash costs little | [The low-rank LU runs on two rings of workers, each of which holds every block column once](0460-a-team-of-twins.md). In a root, [the steps overlap](4040-the-roots-steps-overlap.md) |
 | why A is read only two or three times | [Two exact passes, with an iteration on the fine copy before each](1340-iterating-on-the-fine-copy.md). A coded matrix needs [only one](4000-one-exact-pass.md) |
 | how a design change is stored | [Where a patch lies](1445-where-a-patch-lies.md) |
-| how users' programs are contained | [The sandbox of a model](1400-the-sandbox.md) |
-| why the gate can trust a computed matrix | [One matrix from many evaluations](1416-one-matrix-from-many-evaluations.md) |
+| how a user's program can stand for a matrix | [The sandbox of a model](1400-the-sandbox.md), and [one matrix from many evaluations](1416-one-matrix-from-many-evaluations.md) |
+| how large jobs share the cluster | [Few large jobs at once, each on its team](4320-few-large-jobs-at-once-each-on-its-team.md) |
 | what happens on a bad link | [Routing round a bad link, a slow disk and a flapping site](1475-routing-round-a-bad-link.md) |
 | how faults are tested by the thousand | [The whole-cluster simulation](0080-simulation.md) |
 

@@ -394,7 +394,7 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2102 [Old disks joined with void records](2102-old-disks-joined-with-void-records.md)
 - 2103 [Added workers outvoted a return to copies](2103-added-workers-outvoted-a-return-to-copies.md)
 - 2104 [Lost voters took the length of the outage along](2104-lost-voters-took-the-length-of-the-outage-along.md)
-- 2105 [An unshare on full disks ended other shares](2105-an-unshare-on-full-disks-ended-other-shares.md)
+- 2105 [An unshare on full disks ended other shares](2105-an-unshare-on-full-disks-ended-other-shares.md) (replaced in part by 3501)
 - 2106 [Imports lost pins and forgot names](2106-imports-lost-pins-and-forgot-names.md)
 - 2107 [Values in etcd had no checksum](2107-values-in-etcd-had-no-checksum.md)
 - 2108 [Four gaps in the voters' upkeep](2108-four-gaps-in-the-voters-upkeep.md)
@@ -476,14 +476,14 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2458 [Octave's sparse logical b was read as its indices](2458-octaves-sparse-logical-b-was-read-as-its-indices.md)
 - 2459 [One slow clock ended new pins while half of the workers were down](2459-one-slow-clock-ended-new-pins-while-half-of-the-workers-were-down.md)
 - 2460 [b was refused beside a matrix with an unusual name](2460-b-was-refused-beside-a-matrix-with-an-unusual-name.md)
-- 2500 [Removed workers founded without the members](2500-removed-workers-founded-without-the-members.md)
+- 2500 [Removed workers founded without the members](2500-removed-workers-founded-without-the-members.md) (replaced in part by 3200)
 - 2501 [Keys in etcd had no checksum](2501-keys-in-etcd-had-no-checksum.md)
 - 2502 [A revoked admin could order a recovery](2502-a-revoked-admin-could-order-a-recovery.md)
 - 2503 [A committed id went to other data, and lost voters forgot late requests](2503-a-committed-id-went-to-other-data.md)
 - 2504 [An import made void records count](2504-an-import-made-void-records-count.md)
 - 2505 [A cache stayed lost after an import](2505-a-cache-stayed-lost-after-an-import.md)
 - 2506 [An import resumed an upload's ended share](2506-an-import-resumed-an-uploads-ended-share.md)
-- 2507 [A replacement disk ended the doubt](2507-a-replacement-disk-ended-the-doubt.md)
+- 2507 [A replacement disk ended the doubt](2507-a-replacement-disk-ended-the-doubt.md) (replaced in part by 3201)
 - 2508 [A worker that was kept out admitted its own tokens](2508-a-worker-that-was-kept-out-admitted-its-own-tokens.md)
 - 2509 [Giving up workers left one site](2509-giving-up-workers-left-one-site.md)
 - 2510 [No user could be removed on full disks](2510-no-user-could-be-removed-on-full-disks.md)
@@ -515,7 +515,7 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2675 [A floating body that was left to the real library got an x](2675-the-real-library-solved-a-floating-body.md)
 - 2676 [An earlier release's Octave call with a single A could not be repeated](2676-an-earlier-octave-call-could-not-be-repeated.md)
 - 2677 [Now and then, rounded loads decided x all the same](2677-one-draw-missed-the-weakest-motion.md)
-- 2850 [The x of a matrix that was left to the real library got no verdict](2850-the-real-librarys-x-gets-the-verdict.md)
+- 2850 [The x of a matrix that was left to the real library got no verdict](2850-the-real-librarys-x-gets-the-verdict.md) (replaced in part by 3250)
 - 2851 [A loop of p?gesv on unaligned submatrices unpinned the earlier ones](2851-an-unaligned-loop-unpinned-its-matrices.md)
 - 2852 [Numbers that had gone through float32 could still decide x](2852-float32-in-disguise.md)
 - 2853 [A beam of equal members, printed with seven digits, was 31% off](2853-the-rounding-of-equal-members-adds-up.md)
@@ -539,7 +539,7 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2703 [A removed worker could still be listed](2703-a-removed-worker-could-still-be-listed.md)
 - 2704 [What is left of the weakened tests](2704-what-is-left-of-the-weakened-tests.md)
 - 2511 [An outage counted against imported pins](2511-an-outage-counted-against-imported-pins.md)
-- 2512 [A doubt ended by an old roster](2512-a-doubt-ended-by-an-old-roster.md)
+- 2512 [A doubt ended by an old roster](2512-a-doubt-ended-by-an-old-roster.md) (replaced in part by 3201)
 - 2520 [Remove trusted an old drain](2520-remove-trusted-an-old-drain.md)
 - 2521 [Survivors erased what an import needed](2521-survivors-erased-what-an-import-needed.md)
 - 2522 [A lost cache blocked removals](2522-a-lost-cache-blocked-removals.md)
@@ -551,16 +551,16 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2953 [A checkpoint on voters that start late](2953-a-checkpoint-on-late-voters.md)
 - 2954 [`may-stop` named no job whose data was missing](2954-may-stop-named-no-job.md)
 - 2955 [A fast clock delays valid tokens while half of the workers are down](2955-a-fast-clock-with-half-down.md)
-- 2956 [Importing retired workers ended a doubt](2956-retired-workers-ended-a-doubt.md)
+- 2956 [Importing retired workers ended a doubt](2956-retired-workers-ended-a-doubt.md) (replaced in part by 3201)
 - 2957 [Given-up workers imported themselves](2957-given-up-workers-imported-themselves.md)
 - 2958 [An automatic import dropped users and tokens](2958-an-automatic-import-dropped-users.md)
 - 2959 [An imported job could have no owner](2959-an-imported-job-could-have-no-owner.md)
 - 2960 [No token could order a recovery after a rotation](2960-no-token-could-recover-after-a-rotation.md)
-- 2970 [A doubt outlasted the import of every member](2970-a-doubt-outlasted-every-import.md)
+- 2970 [A doubt outlasted the import of every member](2970-a-doubt-outlasted-every-import.md) (replaced in part by 3201)
 - 2971 [An automatic import revived access](2971-an-automatic-import-revived-access.md)
-- 2972 [Two larger shapes waited for each other for good](2972-larger-shapes-waited-for-good.md)
+- 2972 [Two larger shapes waited for each other for good](2972-larger-shapes-waited-for-good.md) (replaced in part by 3503)
 - 2973 [A lone taker refused senders that stay](2973-a-lone-taker-refused-senders-that-stay.md)
-- 2974 [A doubt ended while half of the workers were unheard](2974-a-doubt-ended-with-half-unheard.md)
+- 2974 [A doubt ended while half of the workers were unheard](2974-a-doubt-ended-with-half-unheard.md) (replaced in part by 3201)
 - 2975 [Evicted caches kept `cluster` counting](2975-evicted-caches-slowed-the-count.md)
 - 2600 [A job that crashed its workers, or outgrew their memory, stopped them and never failed](2600-a-job-that-crashed-its-workers-never-failed.md)
 - 2601 [A power cut cost more than the budget: the second attempt](2601-snapshots-for-a-power-cut.md)
@@ -635,3 +635,11 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 3900 [Two tests that early second copies outran](3900-two-tests-that-early-second-copies-outran.md)
 - 4120 [The FP64 rung lost its copy in a fault, and called a sound model free to move](4120-the-fp64-rung-lost-its-copy-in-a-fault.md)
 - 4180 [A check of the solve from coded tiles found one false refusal, and no wrong x](4180-a-check-of-the-solve-from-coded-tiles.md)
+- 4300 [The twins were not in the epoch](4300-the-twins-were-not-in-the-epoch.md)
+- 4321 [A fault costs no rung](4321-a-fault-costs-no-rung.md)
+- 4322 [The recoveries of the peak](4322-the-recoveries-of-the-peak.md)
+- 4400 [Two misjudgements that came from trusting a position or a word](4400-neighbours-and-coordinates-in-any-order.md)
+- 4420 [A check of large jobs and of the office found one stall](4420-a-check-of-large-jobs-and-the-office.md)
+- 4410 [The two ends of a stiff spring share its noise](4410-stiff-pairs-share-their-noise.md)
+- 4310 [The scales of a transpose ended an epoch, and held up refinement](4310-the-scales-of-a-transpose.md)
+- 4370 [A site that came back was given up again](4370-a-site-that-came-back-was-given-up-again.md)

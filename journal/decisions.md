@@ -24,7 +24,7 @@
 - 0006 [Moving tiles off slow workers](0006-moving-tiles.md)
 - 0032 [A matrix that a smaller d rescues](0032-tournament-trap.md)
 - 0142 [A matrix that exhausts the ladder](0142-end-of-the-ladder.md)
-- 0460 [The low-rank LU runs on two rings of twins](0460-a-team-of-twins.md)
+- 0460 [The low-rank LU runs on two rings of twins](0460-a-team-of-twins.md) (replaced in part by 4040)
 - 0495 [Twins against single holders, and the team's size](0495-twins-and-the-teams-size.md)
 
 ## The low-rank method's numerics
@@ -138,7 +138,7 @@
 - 0531 [Room for parity, on demand](0531-room-for-parity-on-demand.md)
 - 0532 [The day at 1 Gbit/s, and the refit](0532-the-day-at-one-gigabit.md)
 - 0533 [Of a thousand workers, 64](0533-a-thousand-workers-choose-64.md)
-- 0534 [Three jobs of each method on a worker](0534-three-of-each-method.md)
+- 0534 [Three jobs of each method on a worker](0534-three-of-each-method.md) (replaced in part by 4320)
 
 ## Large clusters
 
@@ -172,7 +172,7 @@
 - 0451 [A job's story is kept as the audit log is, and the coordinator reads memory and links](0451-a-jobs-story.md)
 - 0452 [The progress bar shows time, and an upload is idle if it stores nothing](0452-progress-in-time.md)
 - 0281 [Metrics and logs](0281-metrics-and-logs.md)
-- 0292 [Versions of what nodes keep](0292-data-formats.md)
+- 0292 [Versions of what nodes keep](0292-data-formats.md) (replaced in part by 3430)
 - 0293 [When the next node may go](0293-when-the-next-node-may-go.md)
 - 0423 [Voters publish when their certificates expire](0423-renewing-keys.md)
 - 0072 [The bundle](0072-bundle.md)
@@ -213,7 +213,7 @@
 - 1020 [One record for each matrix](1020-one-record-for-each-matrix.md)
 - 1021 [A ledger of disk room](1021-a-ledger-of-disk-room.md)
 - 1030 [Each run has an upload of its own](1030-each-run-has-an-upload-of-its-own.md)
-- 1040 [Two questions for the verdict](1040-two-questions-for-the-verdict.md)
+- 1040 [Two questions for the verdict](1040-two-questions-for-the-verdict.md) (replaced in part by 3100 and 3102)
 - 1050 [Python on the C library](1050-python-on-the-c-library.md)
 - 1060 [A name is given once](1060-a-name-is-given-once.md)
 - 1061 [Marks in place of the factors](1061-marks-in-place-of-factors.md)
@@ -235,7 +235,7 @@
 - 1220 [A byte's way through a worker](1220-a-bytes-way-through-a-worker.md)
 - 1221 [The page cache's cliff](1221-the-page-caches-cliff.md)
 - 1222 [A queue or a distance](1222-a-queue-or-a-distance.md)
-- 1240 [The solve starts on one copy](1240-the-solve-starts-on-one-copy.md)
+- 1240 [The solve starts on one copy](1240-the-solve-starts-on-one-copy.md) (replaced in part by 3810)
 - 1241 [Rows stay near their sender if the links are slow](1241-rows-stay-near-a-slow-link.md)
 - 1242 [What spoils an upload is on the disks](1242-what-spoils-an-upload-is-on-the-disks.md)
 - 1260 [Examples with real meshes, since imitations failed in other ways](1260-real-meshes.md)
@@ -253,10 +253,10 @@
 - 1320 [Skeleton rounds on the workers: tasks that run when they are asked for](1320-skeleton-rounds-on-the-workers.md)
 - 1321 [A ping tells a paused worker from a busy one](1321-a-ping-tells-paused-from-busy.md)
 - 1322 [Triangular solves through the rounds: a star within one site](1322-triangular-solves-as-a-star.md)
-- 1340 [Two exact passes, with an iteration on the fine copy before each](1340-iterating-on-the-fine-copy.md)
+- 1340 [Two exact passes, with an iteration on the fine copy before each](1340-iterating-on-the-fine-copy.md) (replaced in part by 4000)
 - 1341 [What an exact pass costs](1341-what-an-exact-pass-costs.md)
 - 1342 [Many load cases: who carries b and x, and when the workers read](1342-many-load-cases.md)
-- 1360 [Text and packed integers are judged by the digits that they have](1360-the-rounding-of-text.md)
+- 1360 [Text and packed integers are judged by the digits that they have](1360-the-rounding-of-text.md) (replaced in part by 3100)
 - 1361 [The scales are found as parts arrive, and the neighbours are not](1361-scales-as-parts-arrive.md)
 - 1362 [The new upload and solve on 256 machines](1362-the-new-solve-on-256-machines.md)
 - 1390 [The new upload and solve on one machine](1390-the-aims-on-one-machine.md)
@@ -294,7 +294,7 @@
 
 ## Held factors, the day, and the last figures
 
-- 1600 [A solve on held factors is one request](1600-solves-on-held-factors.md)
+- 1600 [A solve on held factors is one request](1600-solves-on-held-factors.md) (replaced in part by 4062)
 - 1601 [The life of a held matrix](1601-the-life-of-a-held-matrix.md)
 - 1615 [When a program is done with its factors](1615-when-a-program-is-done-with-its-factors.md)
 - 1616 [From which order the stand-ins use the cluster](1616-from-which-order.md)
@@ -316,7 +316,7 @@
 - 1690 [One digest in sixteen legs, and what else a byte costs](1690-one-digest-in-sixteen-legs.md)
 - 1691 [The rounds between a job's steps](1691-the-rounds-between-a-job-s-steps.md)
 - 1705 [What had never been run on separate machines](1705-what-had-never-been-run.md)
-- 1706 [A thousand workers again](1706-a-thousand-workers-again.md)
+- 1706 [A thousand workers again](1706-a-thousand-workers-again.md) (replaced in part by 3790)
 - 1707 [The new refinement and ledger on 256 machines](1707-the-merged-changes-on-256-machines.md)
 - 1708 [The final figures on 256 machines](1708-the-final-figures.md)
 - 1725 [A manual a third as long](1725-a-manual-a-third-as-long.md)
@@ -328,12 +328,12 @@
 - 1731 [The ten minutes at n = 250,000, by calculation](1731-the-ten-minutes-by-calculation.md)
 - 1732 [A broken connection ended a dense epoch](1732-a-broken-connection-ended-a-dense-epoch.md)
 - 1733 [Small tiles are restored many at a time](1733-small-tiles-are-restored-many-at-a-time.md)
-- 1734 [More tests at once gained little](1734-more-tests-at-once.md)
+- 1734 [More tests at once gained little](1734-more-tests-at-once.md) (replaced in part by 3400)
 - 1755 [The last figures on one machine](1755-the-last-figures-on-one-machine.md)
 
 ## Since e786603f
 
-- 3100 [What every entry shows counts as its error, and the statistics go](3100-what-every-entry-shows-counts.md)
+- 3100 [What every entry shows counts as its error, and the statistics go](3100-what-every-entry-shows-counts.md) (replaced in part by 3110)
 - 3101 [How many digits the entries need](3101-how-many-digits-the-entries-need.md)
 - 3102 [An error of a tenth is a refusal, whatever the scales](3102-an-error-of-a-tenth-in-any-scales.md)
 - 3200 [A majority proves nothing without the voters](3200-a-majority-proves-nothing-without-the-voters.md)
@@ -360,7 +360,7 @@
 - 3770 [The sender's strips are not the solver's blocks](3770-the-senders-strips-are-not-the-solvers-blocks.md)
 - 3810 [Classes of traffic](3810-classes-of-traffic.md)
 - 3860 [Repair waits for a planned stop, until any other fault](3860-repair-waits-for-a-planned-stop.md)
-- 3771 [One decoding a round](3771-one-decoding-a-round.md)
+- 3771 [One decoding a round](3771-one-decoding-a-round.md) (replaced in part by 4021 and 4000)
 - 3890 [A function of blocks is a source of rows in any order](3890-blocks-are-rows-in-any-order.md)
 - 3750 [A strip is read only by tiles, in the stored order](3750-a-strip-is-read-only-by-tiles.md)
 - 3790 [A matrix lies on a team of pairs](3790-a-team-of-pairs.md)
@@ -394,3 +394,20 @@
 - 4200 [History costs what has changed](4200-history-costs-what-has-changed.md)
 - 4210 [Where the time goes from coded tiles](4210-where-the-time-goes-from-coded-tiles.md)
 - 4211 [The peak at the full size: no answer in twenty minutes](4211-the-peak-at-the-full-size.md)
+- 4340 [Half the bytes for a block](4340-half-the-bytes-for-a-block.md)
+- 4341 [A coded matrix keeps its fine copy, on fewer holders](4341-a-coded-matrix-keeps-its-fine-copy.md)
+- 4380 [Crosses come in bundles](4380-crosses-come-in-bundles.md)
+- 4381 [What the sender's cores wait for](4381-what-the-senders-cores-wait-for.md)
+- 4382 [Polished factors are orthogonal](4382-orthogonal-factors.md)
+- 4440 [The benchmark of `--here` missed more than the solver did](4440-the-benchmark-missed-more-than-the-solver.md)
+- 4441 [An upload that goes on the next day](4441-an-upload-that-goes-on-the-next-day.md)
+- 4442 [The command in the wheel, and Julia](4442-the-command-in-the-wheel-and-julia.md)
+- 4460 [The peak again](4460-the-peak-again.md)
+- 4360 [A transposed model was badly balanced](4360-a-transposed-model-was-badly-balanced.md)
+- 4361 [Why a load took a second exact pass](4361-why-a-load-took-a-second-exact-pass.md)
+- 4362 [Products wait for no one holder](4362-products-wait-for-no-one-holder.md)
+- 4401 [Where hard models lost their passes](4401-a-stall-at-the-rounding-is-no-stall.md)
+- 4320 [Few large jobs at once, each on its team](4320-few-large-jobs-at-once-each-on-its-team.md)
+- 4461 [Where the time goes at the end of the round](4461-where-the-time-goes-at-the-end-of-the-round.md)
+- 4371 [A few columns stay together](4371-a-few-columns-stay-together.md)
+- 4430 [A second look at the last changes found one weakened refusal](4430-a-second-look-at-the-last-changes.md)

@@ -2,7 +2,10 @@
 // whole matrix, from its near tiles alone, and then one block's rounds, with the strips that have its rows.
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <filesystem>
+#include <fstream>
 #include <mutex>
+#include <ranges>
 #include <thread>
 
 #include "codec/encoder.hpp"
@@ -13,6 +16,7 @@
 #include "job/worker/low_rank/coded_run_reader.hpp"
 #include "matrix/largest_entries.hpp"
 #include "matrix/sources/slab_source.hpp"
+#include "numeric/low_rank/compression/joined_buffers.hpp"
 #include "numeric/low_rank/fine/strip.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
 #include "ratios/matrices.hpp"
@@ -23,7 +27,7 @@ namespace {
 using namespace numeric::low_rank;
 using numeric::Scaling;
 
-constexpr Index kNearTiles = 20, kSampled = 16;
+constexpr Index kNearTiles = 10, kSampled = 16;
 
 void on_threads(Index count, const std::function<void(Index)>& body) {
   std::atomic<Index> next = 0;
@@ -41,6 +45,19 @@ double cpu_s_of(const auto& work) {
   return double(std::clock() - start) / CLOCKS_PER_SEC;
 }
 
+// Generating takes far longer than what is timed, so its results may be kept in a folder.
+Buffer kept_in(const std::filesystem::path& folder, const std::string& name,
+               const std::function<Buffer()>& make) {
+  if (folder.empty()) return make();
+  if (!std::filesystem::exists(folder / name)) {
+    const Buffer made = make();
+    std::ofstream(folder / name, std::ios::binary) << made.view();
+  }
+  const Buffer bytes = Buffer::allocate(Bytes(std::filesystem::file_size(folder / name)));
+  std::ifstream(folder / name, std::ios::binary).read(reinterpret_cast<char*>(bytes.data()), bytes.size());
+  return bytes;
+}
+
 class SlabsInMemory final : public matrix::SlabSource {
  public:
   SlabsInMemory(const Matrix& a, std::shared_ptr<const codec::Cut> cut)
@@ -52,8 +69,8 @@ class SlabsInMemory final : public matrix::SlabSource {
     return numbers;
   }
 
-  matrix::Part code(Index strip, codec::Effort effort) {
-    std::vector<Buffer>& slabs = slabs_[strip] = std::vector<Buffer>(cut()->bands());
+  Buffer code(Index strip, codec::Effort effort) const {
+    std::vector<Buffer> slabs(cut()->bands());
     on_threads(cut()->bands(), [&](Index band) {
       codec::Encoder encoder;
       std::vector<std::string> tiles;
@@ -63,6 +80,11 @@ class SlabsInMemory final : public matrix::SlabSource {
       }
       slabs[band] = codec::join_slab(tiles);
     });
+    return join_buffers(slabs);
+  }
+
+  matrix::Part add(Index strip, const Buffer& coded) {
+    slabs_[strip] = split_buffers(coded, cut()->bands());
     return matrix::part_of(strip, std::vector(cut()->bands(), matrix::Part{0, Digest(64, 0)}));
   }
 
@@ -214,6 +236,8 @@ struct Options {
   Index n = 250'000, width = 1024;
   std::vector<Index> samples{0};
   double fine_tolerance = kSixDigits;
+  std::string folder;
+  Bytes memory_mb = 2048;
   bool polished = false, only_order = false, only_rounds = false;
 };
 
@@ -221,7 +245,10 @@ template <numeric::Entry E>
 void run(const Matrix& a, const Options& options) {
   const auto source = std::make_shared<SlabsInMemory>(
       a, std::make_shared<const codec::Cut>("key", a.dtype(), codec::find_ordering(a, codec::one_thread)));
-  const Analysis analysis = analyse_near_tiles<E>(a, *source, options.width);
+  const Analysis analysis = job::low_rank::decode_analysis(
+      a.n, kept_in(options.folder, "analysis", [&] {
+        return job::low_rank::encode_analysis(analyse_near_tiles<E>(a, *source, options.width));
+      }));
   if (options.only_order) return;
   const Tiling& tiling = analysis.tiling;
   const Index block = tiling.blocks() / 2;
@@ -229,8 +256,11 @@ void run(const Matrix& a, const Options& options) {
   for (const Index row : std::span(tiling.rows).subspan(tiling.starts[block], tiling.width(block)))
     ++strips[source->shape().part_of(row)];
   std::vector<matrix::Part> parts;
-  for (const auto& [strip, rows] : strips)
-    parts.push_back(source->code(strip, options.polished ? codec::Effort::polished : codec::Effort::plain));
+  for (const Index strip : std::views::keys(strips)) {
+    const auto effort = options.polished ? codec::Effort::polished : codec::Effort::plain;
+    const auto code = [&] { return source->code(strip, effort); };
+    parts.push_back(source->add(strip, kept_in(options.folder, fmt::format("strip{}", strip), code)));
+  }
   fmt::print("block {} of {} has {} rows in {} strips\n", block, tiling.blocks(), tiling.width(block),
              parts.size());
   const matrix::Rows rows(source, parts, 1);
@@ -243,7 +273,7 @@ void run(const Matrix& a, const Options& options) {
       const Accuracy accuracy{
           .samples = samples > 0 ? samples : samples_for(options.fine_tolerance, numeric::kRealsIn<E> == 2),
           .fine_tolerance = options.fine_tolerance};
-      time_rounds<E>(rows, analysis, block, accuracy, 2 * kGiB * std::ssize(parts));
+      time_rounds<E>(rows, analysis, block, accuracy, options.memory_mb * kMiB * std::ssize(parts));
     }
   });
 }
@@ -260,10 +290,14 @@ int main(int argc, char** argv) try {
   app.add_option("-d", options.width, "The width of a block");
   app.add_option("--samples", options.samples, "Widths of the first sketches, to try in turn");
   app.add_option("--fine", options.fine_tolerance, "The fine copy's tolerance, or 0");
+  app.add_option("--memory-mb", options.memory_mb, "Of a reader, for each of its strips");
+  app.add_option("--keep", options.folder, "For the order and the strips, of one example with one -n and -d")
+      ->check(CLI::ExistingDirectory);
   app.add_flag("--polished", options.polished);
   app.add_flag("--only-order", options.only_order);
   app.add_flag("--only-rounds", options.only_rounds);
   CLI11_PARSE(app, argc, argv);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const bench::Matrix a = bench::example(options.example, options.n, 1);
   a.dtype() == pb::FLOAT64 ? bench::run<double>(a, options) : bench::run<numeric::Complex>(a, options);
 } catch (const farsolve::Failure& failure) {

@@ -2,6 +2,7 @@
 
 import os
 import resource
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -9,6 +10,7 @@ from pathlib import Path
 import numpy as np
 from farsolve_lab import program
 from farsolve_lab.command import Running
+from farsolve_machines.report import combined_verdict
 from numpy.typing import NDArray
 from scipy.linalg import lu_factor, lu_solve
 from threadpoolctl import threadpool_info
@@ -32,27 +34,38 @@ def time_lapack(folder: Path) -> tuple[float, NDArray[np.float64]]:
     return time.monotonic() - began, x
 
 
+def is_right(example: str, n: int, seed: int, x: Path) -> bool:
+    """In shares, since one core takes far longer for this than all take to solve."""
+    cores = min(n, len(os.sched_getaffinity(0)))
+    checks = [run("example", example, n, "--seed", seed, "--check", x, "--share", f"{index}/{cores}")
+              for index in range(cores)]
+    return bool(combined_verdict([check.wait(LONGEST_S).json for check in checks], n)["verified"])
+
+
 def measure(table: Table, example: str, n: int, seed: int, generated: bool, folder: Path) -> None:
     system: list[object] = ["--example", example, "--n", n, "--seed", seed]
     if not generated:
         run("example", example, n, folder, "--seed", seed).wait(LONGEST_S).checked()
         system = [folder / "A.npy", folder / "b.npy"]
     began = time.monotonic()
-    outcome = run("solve", "--here", *system, "-o", folder / "x.npy").wait(LONGEST_S).checked().json
+    solve = run("solve", "--here", *system, "-o", folder / "x.npy")
+    solve.process.wait()  # with a timeout it would poll, and be up to 50 ms late
     seconds = time.monotonic() - began
+    outcome = solve.wait().checked().json
     row = {"example": example, "n": str(n), "method": outcome["attempts"][-1]["method"],
-           "here, s": f"{seconds:.2f}",
+           "here, s": f"{seconds:.3f}",
+           "of it, start and end": f"{seconds - outcome['seconds']['solve']:.3f}",
            "load + factor + refine": " + ".join(f"{outcome['seconds'][phase]:.2f}"
                                                 for phase in ("load", "factor", "refine")),
            "readings": f"{outcome['here']['readings']:.1f}",
            "peak so far, GB": f"{resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 1e6:.1f}"}
     if generated:
-        check = run("example", example, n, "--seed", seed, "--check", folder / "x.npy")
-        passed = check.wait(LONGEST_S).code == 0
+        print(f"solved in {seconds:.1f} s; checking x", file=sys.stderr, flush=True)
+        passed = is_right(example, n, seed, folder / "x.npy")
     else:
         lapack_s, x = time_lapack(folder)
         passed = bool(np.max(abs(np.load(folder / "x.npy") - x)) <= 1e-6 * np.max(abs(x)))
-        row |= {"LAPACK, s": f"{lapack_s:.2f}", "times sooner": f"{lapack_s / seconds:.2f}"}
+        row |= {"LAPACK, s": f"{lapack_s:.3f}", "times sooner": f"{lapack_s / seconds:.2f}"}
     table.add(row | {"x is right": "yes" if passed else "NO"})
     table.passed &= passed
 

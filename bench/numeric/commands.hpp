@@ -22,7 +22,7 @@ struct Cases {
   std::vector<double> least_norms{1};
   Index bits = 16;
   Index samples = 0;
-  double fine_tolerance = 0;
+  std::vector<double> fine_tolerances{0};
   Index threads = 1;
   bool unstored = false;
   Index levels = 0;

@@ -11,14 +11,18 @@ std::string factor_and_refine(const System<E>& system, const low_rank::Analysis&
   auto clock = std::chrono::steady_clock::now();
   const low_rank::ReferenceLu<E> lu(system.a, analysis, accuracy, levels);
   const double factor_s = seconds_since(clock);
-  const Answer<E> answer = find_answer(lu.as_system(), Matrix<E>::copy_of(system.b));
+  RemoteSystem<E> remote = lu.as_system();
+  Index solves = 0;
+  remote.solve = [&](Op op, View<const E> b) { return ++solves, lu.solve(op, b); };
+  const Answer<E> answer = find_answer(remote, Matrix<E>::copy_of(system.b));
   Index outsiders = 0, bytes = 0;
   for (const low_rank::Panel& panel : lu.panels())
     bytes += panel.size(), outsiders += std::ssize(panel.lower.pivots().winners);
-  return fmt::format("{:.2f},{},{},{},{},{:.1e},{:.1e},{:.2f},{:.2f}",
+  return fmt::format("{:.2f},{},{},{},{},{:.1e},{:.1e},{:.2f},{:.2f},{:g},{},{}",
                      100 * double(lu.entries()) / double(system.a.n * system.a.n), bytes, outsiders,
                      name_of(answer.verdict), answer.passes, answer.componentwise_error,
-                     answer.condition_estimate, factor_s, seconds_since(clock));
+                     answer.condition_estimate, factor_s, seconds_since(clock), accuracy.fine_tolerance,
+                     lu.fine_size(), solves);
 }
 
 template <Entry E>
@@ -33,12 +37,14 @@ void print_cases(const Cases& cases, const std::string& family, const System<E>&
     const double analyse_s = seconds_since(clock);
     for (const double tolerance : cases.tolerances) {
       for (const double least_norm : cases.least_norms) {
-        fmt::print("{},{},{},{:g},{:g},{},{:.2f},{}\n", family, n, d, tolerance, least_norm, promising,
-                   analyse_s,
-                   factor_and_refine(system, analysis,
-                                     {tolerance, cases.bits, least_norm, cases.samples, cases.fine_tolerance},
-                                     cases.levels));
-        std::fflush(stdout);
+        for (const double fine_tolerance : cases.fine_tolerances) {
+          fmt::print("{},{},{},{:g},{:g},{},{:.2f},{}\n", family, n, d, tolerance, least_norm, promising,
+                     analyse_s,
+                     factor_and_refine(system, analysis,
+                                       {tolerance, cases.bits, least_norm, cases.samples, fine_tolerance},
+                                       cases.levels));
+          std::fflush(stdout);
+        }
       }
     }
   }
@@ -49,7 +55,7 @@ void print_cases(const Cases& cases, const std::string& family, const System<E>&
 void measure_low_rank(const Cases& cases) {
   fmt::print(
       "family,n,d,tolerance,least_norm,promising,analyse_s,entries_percent,bytes,outsiders,verdict,passes,"
-      "componentwise,condition,factor_s,refine_s\n");
+      "componentwise,condition,factor_s,refine_s,fine,fine_bytes,solves\n");
   for (const std::string& family : cases.families) {
     for (const Index n : cases.sizes) {
       const auto example = examples::make_example(family, n, cases.seed).value();

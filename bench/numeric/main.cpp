@@ -33,7 +33,8 @@ int main(int argc, char** argv) {
                    ? ""
                    : "a sketch has 12 to 1024 samples, in fours";
       });
-  low_rank->add_option("--fine", cases.fine_tolerance, "The fine copy's tolerance; 0 keeps none");
+  low_rank->add_option("--fine", cases.fine_tolerances, "The fine copy's tolerance; 0 keeps none")
+      ->delimiter(',');
   low_rank->add_option("--least-norm", cases.least_norms, "That a tile is taken to have")->delimiter(',');
   low_rank->add_option("--threads", cases.threads);
   low_rank->add_flag("--unstored", cases.unstored, "Make the rows afresh for each pass")

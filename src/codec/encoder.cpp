@@ -54,7 +54,7 @@ void Encoder::write_tile(ConstTile tile) {
   if (rival_.empty() || 8 * std::ssize(rival_) > kUnbeatableBits * tile.shape.numbers()) {
     write_tree(tile);
     const bool is_plain = Node(factors_.front()) == Node::unpredicted;
-    if (rival_.empty() && !is_plain && bytes_since({}) > least_compact_bytes(tile))
+    if (rival_.empty() && !is_plain && bytes_since({}) > least_compact_bytes(tile, bytes_since({})))
       plain_.write(tile, false, rival_);
     if (rival_.empty() || std::ssize(rival_) >= bytes_since({})) return;
     go_back({});

@@ -79,12 +79,13 @@ bool repeats_itself(ConstTile tile) {
   return 4 * repeated > seen;
 }
 
-Bytes least_compact_bytes(ConstTile tile) {
+Bytes least_compact_bytes(ConstTile tile, Bytes enough) {
   // The compact form judges 64 numbers together, and keeps them all as long as the longest.
   constexpr Index kBlock = 64;
   const Index width = tile.shape.row_numbers();
   Bytes bytes = 0;
-  for (Index i = 0, j = 0, left = tile.shape.numbers(); left >= kBlock; left -= kBlock, j += kBlock) {
+  for (Index i = 0, j = 0, left = tile.shape.numbers(); left >= kBlock && bytes < enough;
+       left -= kBlock, j += kBlock) {
     while (j >= width) j -= width, ++i;
     const Word bits = bits_of(tile[i][j]);
     bytes += kBlock * (bits << 1 == 0 ? 0 : bits << 35 == 0 ? 4 : 8);

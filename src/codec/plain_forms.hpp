@@ -23,8 +23,9 @@ enum class Form : std::uint8_t {
 bool is_all_zeros(ConstTile tile);
 // From a few rows: whether many numbers occur more than once, as on a regular grid.
 bool repeats_itself(ConstTile tile);
-// Neither the raw form nor the compact one is smaller. It reads one number in 64.
-Bytes least_compact_bytes(ConstTile tile);
+// Neither the raw form nor the compact one is smaller. It reads one number in 64, until it has found
+// `enough`.
+Bytes least_compact_bytes(ConstTile tile, Bytes enough);
 
 class PlainWriter {
  public:

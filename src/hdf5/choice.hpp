@@ -46,7 +46,9 @@ inline bool is_named(const std::string& path, const std::string& names) {
 // A model may be saved with its mesh or an earlier answer, and without its loads.
 inline bool is_named_as_no_load(const std::string& path) {
   return is_named(path,
-                  "[xu]0?|solution|displacements?|xyz|coord(inate)?s?|points|positions?|nodes|dofs|ids");
+                  "[xu]0?|solution|displacements?|nodes|dofs|ids|mesh|grid|elements|connectivity|normals|"
+                  "([xyz]|node|nodal|mesh)?_?(xyz|coor|coord(inate)?s?|points|pos|positions?|vertices|"
+                  "centroids?)(_?[xyz])?");
 }
 
 // A square beside a vector may be n load cases. Only the names of A·x = b or K·u = f, on both, rule that out.

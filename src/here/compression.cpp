@@ -17,6 +17,8 @@ constexpr Index kRowsAtOnce = 24;
 constexpr double kWorkingShare = 0.2, kRoughShare = 0.25, kFineShare = 0.45;
 // Threads share the work on a strip, so more room than this gains little.
 constexpr Bytes kMostWorkingBytes = 8192 * kMiB;
+// Two strips at least, so that each fills the other's gaps. More only cost fresh pages (journal/4440).
+constexpr Index kThreadsPerStrip = 4;
 // Of A's entries. With more, the dense method is quicker on one machine.
 constexpr double kMostEntries = 0.5;
 // Of the rows, before any is judged: a few strips may be dense in any matrix.
@@ -102,7 +104,9 @@ std::variant<Strips, job::AttemptFailure> compress(const Rows<E>& rows, const An
   const double copies = (rows.held_bytes() > 0 ? 0 : 1) + (accuracy.samples > 0 ? 0.5 : 1);
   const double each = copies * double(ceil_div(rows.n(), tiling.blocks()) * rows.n() * Bytes(sizeof(E)));
   const double working = std::min(kWorkingShare * double(memory), double(kMostWorkingBytes));
-  const Index lanes = std::clamp<Index>(Index(working / each), 1, rows.pool().threads());
+  const Index threads = rows.pool().threads();
+  const Index lanes =
+      std::clamp<Index>(Index(working / each), 1, std::min(threads, 1 + ceil_div(threads, kThreadsPerStrip)));
 
   Strips strips(tiling.blocks());
   std::mutex mutex;

@@ -52,7 +52,7 @@ Buffer LargestEntries::of(const Part& part, const StripSurvey* survey) const {
   std::ranges::fill(found.as<std::byte>(), std::byte{});
   numeric::Matrix<double> bounds;
   std::vector<Index> bands;
-  offload(Lane::compute, [&] {
+  offload(Lane::step, [&] {
     bounds = survey->envelope.bounds(scaling_, shape.start(part.index));
     bands = bands_by_promise(*cut, bounds);
   });
@@ -66,7 +66,8 @@ Buffer LargestEntries::of(const Part& part, const StripSurvey* survey) const {
       is_wanted = is_wanted || may_matter(tile);
     probe(is_wanted ? "survey.searched_slab" : "survey.ruled_out_slab");
     if (is_wanted)
-      rows_.scan_tiles(part, take, {.first_band = band, .end_band = band + 1, .wants = may_matter});
+      rows_.scan_tiles(part, take,
+                       {.first_band = band, .end_band = band + 1, .wants = may_matter, .lane = Lane::step});
   }
   return found;
 }

@@ -64,12 +64,12 @@ std::pair<Side, Side> sides_of(const Piece& piece, const numeric::Scaling& scali
 }
 
 // Where a leaf has zeros among its entries, their scales say nothing of how large an error they can bear.
-bool serves(const numeric::Scaling& scaling, Op op, const Piece& piece) {
+bool serves(const numeric::Scaling& scaling, Op op, double largest_error, const Piece& piece) {
   const codec::Factors& factors = *piece.factors;
   if (factors.log_error > kCoarsestLogError) return false;
   const auto [out, in] = sides_of(piece, scaling, op);
   const Index parts = factors.shape.parts;
-  return codec::two_to(factors.log_error) * out.norms(parts).first * in.norms(parts).second <= kLargestError;
+  return codec::two_to(factors.log_error) * out.norms(parts).first * in.norms(parts).second <= largest_error;
 }
 
 // U·Vᵀ·X = U·conj(Vᴴ·conj(X)), as two subtractions from zero.
@@ -183,7 +183,8 @@ Matrix<E> joined(std::span<const View<const E>> xs, Index first, Index count, In
 
 template <numeric::Entry E>
 void add_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scaling,
-                std::span<const View<const E>> xs, const TileScan& scan, const numeric::Products<E>& sums) {
+                std::span<const View<const E>> xs, numeric::Summation summation, const TileScan& scan,
+                const numeric::Products<E>& sums) {
   std::vector<double> room;
   const auto take = [&](const Piece& piece) {
     const Matrix<E> run = joined<E>(xs, piece.first_col, piece.cols, sums.signed_sum.cols);
@@ -193,22 +194,25 @@ void add_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scal
     numeric::add_products<E>(terms.signed_sum, terms.absolute_sum, sums,
                              piece.first_row - rows.shape().start(part.index));
   };
+  const double largest_error =
+      kLargestError * (summation == numeric::Summation::coarse ? numeric::kCoarseness : 1);
   TileScan overlapping = scan;
   overlapping.may_overlap = true;
-  rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling), Op::plain), take,
-                               overlapping);
+  rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling), Op::plain, largest_error),
+                               take, overlapping);
 }
 
 template <numeric::Entry E>
 std::vector<Buffer> multiply_nearly(const Rows& rows, std::span<const Part> parts,
-                                    const numeric::Scaling& scaling, std::span<const View<const E>> xs) {
+                                    const numeric::Scaling& scaling, std::span<const View<const E>> xs,
+                                    numeric::Summation summation) {
   Index width = 0;
   for (const View<const E>& x : xs) width += x.cols;
   std::vector<Buffer> results;
   for (const Part& part : parts) {
     const auto all =
         numeric::Products<E>::zeros(rows.shape().rows_in(part.index), width, numeric::Summation::doubled);
-    add_nearly<E>(rows, part, scaling, xs, {}, all);
+    add_nearly<E>(rows, part, scaling, xs, summation, {}, all);
     numeric::move_into(as_reals(View<E>(all.signed_sum)), as_reals(View<E>(all.remainder)));
     for (Index first = 0; const View<const E>& x : xs) {
       const numeric::Products<E> own = all.columns(std::exchange(first, first + x.cols), x.cols);
@@ -228,17 +232,19 @@ void multiply_adjoint_nearly(const Rows& rows, const Part& part, const numeric::
               multiply_by_factors<E>(piece, scaling, Op::adjoint,
                                      y.row_range(piece.first_row, piece.first_row + piece.rows)));
   };
-  rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling), Op::adjoint), take,
-                               {.may_overlap = true});
+  rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling), Op::adjoint, kLargestError),
+                               take, {.may_overlap = true});
 }
 
-#define INSTANTIATE(E)                                                                                       \
-  template void add_nearly<E>(const Rows&, const Part&, const numeric::Scaling&,                             \
-                              std::span<const View<const E>>, const TileScan&, const numeric::Products<E>&); \
-  template void multiply_adjoint_nearly<E>(const Rows&, const Part&, const numeric::Scaling&,                \
-                                           numeric::In<E>, const TileVisitor&, const TakeSums<E>&);          \
-  template std::vector<Buffer> multiply_nearly<E>(const Rows&, std::span<const Part>,                        \
-                                                  const numeric::Scaling&, std::span<const View<const E>>);
+#define INSTANTIATE(E)                                                                                     \
+  template void add_nearly<E>(const Rows&, const Part&, const numeric::Scaling&,                           \
+                              std::span<const View<const E>>, numeric::Summation, const TileScan&,         \
+                              const numeric::Products<E>&);                                                \
+  template void multiply_adjoint_nearly<E>(const Rows&, const Part&, const numeric::Scaling&,              \
+                                           numeric::In<E>, const TileVisitor&, const TakeSums<E>&);        \
+  template std::vector<Buffer> multiply_nearly<E>(const Rows&, std::span<const Part>,                      \
+                                                  const numeric::Scaling&, std::span<const View<const E>>, \
+                                                  numeric::Summation);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::matrix

@@ -31,7 +31,7 @@ void Equilibrator::add_by_tiles(const Part& part, const Options& options) {
     rows_.scan_tiles(part, [&](const Tile& tile) { magnitudes.add(entries_of<E>(tile)); });
   std::vector<Equilibration> own;  // with the columns by their positions
   std::vector<std::vector<int>> exponents;
-  offload(Lane::compute, [&] {
+  offload(options.lane, [&] {
     for (const Equilibration* const to : all_)
       exponents.push_back(
           own.emplace_back(shape.n, to->row_norm()).begin(shape.rows_of(part.index), magnitudes));
@@ -40,9 +40,9 @@ void Equilibrator::add_by_tiles(const Part& part, const Options& options) {
     for (Equilibration& one : own) one.add_tile(tile.first_col, entries_of<E>(tile));
     if (options.visit) options.visit(tile, exponents[0]);
   };
-  rows_.scan_tiles(part, add_tile, {.between = options.between});
+  rows_.scan_tiles(part, add_tile, {.between = options.between, .lane = options.lane});
   const Shield so_that_the_caller_hears_of_it;
-  offload(Lane::compute, [&] {
+  offload(options.lane, [&] {
     const std::vector<Index> columns = shape.cols.members();
     const std::lock_guard lock(adding_);
     for (std::size_t k = 0; k < own.size(); ++k) all_[k]->add(own[k], columns, options.count);

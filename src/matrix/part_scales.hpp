@@ -23,6 +23,7 @@ class Equilibrator {
     const numeric::RowMagnitudes* magnitudes = nullptr;
     Visit visit = {};
     std::function<void()> between = {};  // see TileScan
+    Lane lane = Lane::compute;           // likewise
   };
   // If it fails, it has added nothing of a strip.
   void add(const Part& part, const Options& options);

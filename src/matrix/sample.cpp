@@ -22,7 +22,7 @@ numeric::Matrix<E> read_sample(const Rows& rows, const TileScan& scan) {
   for (const auto& [index, seen] : parts)
     count += std::ssize(seen), length = std::min(length, std::ssize(seen[0]));
   const numeric::Matrix<E> sample(length, count);
-  offload(Lane::compute, [&] {
+  offload(scan.lane, [&] {
     for (Index i = 0; const auto& [index, seen] : parts) {
       for (const std::vector<E>& row : seen) std::copy_n(row.begin(), length, sample.column(i++));
     }

@@ -112,7 +112,7 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
   });
   const numeric::Summation kernel = group.products[0]->kernel();
   const std::vector<Buffer> results =
-      kernel == numeric::Summation::near ? multiply_nearly<E>(rows_, group.parts, scaling, xs)
+      is_by_factors(kernel) ? multiply_nearly<E>(rows_, group.parts, scaling, xs, kernel)
       : kernel == numeric::Summation::doubled
           ? multiply_doubled<E>(rows_, group.parts, scaling, xs)
           : multiply_together<E>(rows_, group.parts, scaling, xs, only_signed);

@@ -29,7 +29,7 @@ class SharedScan {
                                    const numeric::Matrix<E>& x, numeric::Summation summation,
                                    Company company);
   static bool has_own_kernel(numeric::Summation summation) {
-    return summation == numeric::Summation::doubled || summation == numeric::Summation::near;
+    return summation == numeric::Summation::doubled || is_by_factors(summation);
   }
 
  private:

@@ -66,8 +66,8 @@ Buffer StripShares::multiply(const Rows& rows, const Part& part, const numeric::
     std::ranges::fill(bytes.as<double>(), 0);
     const Products<E>& sums = shares[share] = sums_in<E>(bytes, height, x.cols);
     const TileScan scan{.first_band = bands * share / count, .end_band = bands * (share + 1) / count};
-    if (summation == numeric::Summation::near) {
-      add_nearly<E>(rows, part, scaling, {&x, 1}, scan, sums);
+    if (is_by_factors(summation)) {
+      add_nearly<E>(rows, part, scaling, {&x, 1}, summation, scan, sums);
     } else {
       rows.scan_tiles(
           part, [&](const Tile& tile) { add_tile<E>(tile, scaling, x, sums); }, scan);

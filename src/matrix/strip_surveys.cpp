@@ -12,15 +12,8 @@ namespace {
 // Of all matrices together. The latest stays, however large.
 constexpr Index kMostUnknowns = 1'500'000, kMostMatrices = 64;
 constexpr Bytes kMostBytes = 128 * kMiB;
-
-// A survey on arrival yields to all else, and on a busy worker can take a minute. A solve then makes its own.
-Semaphore::Permit await_turn(Semaphore& turn) {
-  constexpr Seconds kLongestWaitOfSolve{2};
-  if (yields(traffic_class())) return turn.acquire();
-  Semaphore::Permit permit;
-  race({[&] { permit = turn.acquire(); }, [&] { sleep_for(kLongestWaitOfSolve); }}).value();
-  return permit;
-}
+// A survey is a hundred short tasks in a row, and a whole job may wait for it.
+constexpr Lane kLane = Lane::step;
 
 }  // namespace
 
@@ -82,9 +75,20 @@ void StripSurveys::on_slab(store::Store& store, const store::BlockId& block) {
     const InClass in_class(TrafficClass::upload);
     std::ignore = capture([&] {
       if (is_strip(part.digest))
-        make(*matrix, {coded_source(store, matrix->shape, matrix->cut, 0), {}, 1}, part);
+        make_on_arrival(*matrix, {coded_source(store, matrix->shape, matrix->cut, 0), {}, 1}, part);
     });
   });
+}
+
+// It yields to all else, and on a busy worker can take a minute. So a solve never waits for it, but takes
+// over.
+void StripSurveys::make_on_arrival(Matrix& matrix, const Rows& rows, const Part& part) {
+  Strip& strip = matrix.strips[part.index];
+  const auto make_in_turn = [&] {
+    const auto turn = strip.turn_on_arrival.acquire();
+    make(matrix, rows, part);
+  };
+  race({[&] { strip.wanted.wait([&] { return strip.is_wanted; }); }, make_in_turn}).value();
 }
 
 std::shared_ptr<const StripSurvey> StripSurveys::known(const Shape& shape, const Part& strip) {
@@ -94,16 +98,18 @@ std::shared_ptr<const StripSurvey> StripSurveys::known(const Shape& shape, const
   return survey && survey->mark == mark_of(strip.digest) ? survey : nullptr;
 }
 
-std::shared_ptr<const StripSurvey> StripSurveys::of(const Rows& rows, const Part& strip) {
+std::shared_ptr<const StripSurvey> StripSurveys::of(const Rows& rows, const Part& part) {
   require(rows.source().cut() != nullptr, "a strip is surveyed as it was sent");
   const auto matrix = find_or_begin(rows.shape());
-  probe(make(*matrix, rows, strip) ? "survey.decoded_strip" : "survey.spared_decoding");
-  return matrix->strips.at(strip.index).survey;
+  Strip& strip = matrix->strips[part.index];
+  strip.is_wanted = true, strip.wanted.notify();
+  const auto turn = strip.turn.acquire();
+  probe(make(*matrix, rows, part) ? "survey.decoded_strip" : "survey.spared_decoding");
+  return strip.survey;
 }
 
 bool StripSurveys::make(Matrix& matrix, const Rows& rows, const Part& part) {
   Strip& strip = matrix.strips[part.index];
-  const auto turn = await_turn(strip.turn);
   if (strip.survey && strip.survey->mark == mark_of(part.digest)) return false;
   const Index height = matrix.shape.rows_in(part.index);
   StripSurvey made{mark_of(part.digest), numeric::RowMagnitudes(height)};
@@ -116,7 +122,10 @@ bool StripSurveys::make(Matrix& matrix, const Rows& rows, const Part& part) {
       const Index numbers = std::ssize(tile.numbers) / height;
       measured.add({tile.numbers.data(), {height, numbers, 1}, numbers});
     };
-    if (!measured.magnitudes_) rows.scan_tiles(part, see, {.first_band = band, .end_band = band + 1});
+    if (!measured.magnitudes_) {
+      rows.scan_tiles(part, see, {.first_band = band, .end_band = band + 1, .lane = kLane});
+      if (!strip.survey) strip.slabs.emplace(store::content_of(slab.digest), measured);
+    }
     made.magnitudes.add(measured.magnitudes_.value()), ++band;
   }
   numeric::Equilibrations scales(matrix.shape.n);
@@ -126,8 +135,8 @@ bool StripSurveys::make(Matrix& matrix, const Rows& rows, const Part& part) {
     matrix.shape.dtype == pb::FLOAT64 ? made.envelope.add(entries_of<double>(tile))
                                       : made.envelope.add(entries_of<numeric::Complex>(tile));
   };
-  Equilibrator(rows, scales).add(part, {.magnitudes = &made.magnitudes, .visit = bound});
-  offload(Lane::compute, [&] { made.scales = scales.encode(0, matrix.shape.n); });
+  Equilibrator(rows, scales).add(part, {.magnitudes = &made.magnitudes, .visit = bound, .lane = kLane});
+  offload(kLane, [&] { made.scales = scales.encode(0, matrix.shape.n); });
   matrix.bytes += made.scales.size() + made.envelope.bytes();
   strip.survey = std::make_shared<const StripSurvey>(std::move(made));
   strip.slabs.clear();

@@ -49,7 +49,9 @@ class StripSurveys {
   struct Strip {
     std::shared_ptr<const StripSurvey> survey;
     std::map<Digest, SlabSurvey> slabs;  // by their contents, until it is made
-    Semaphore turn{1};
+    Semaphore turn_on_arrival{1}, turn{1};
+    bool is_wanted = false;  // by a solve
+    Signal wanted;
   };
   struct Matrix {
     Shape shape;
@@ -61,6 +63,7 @@ class StripSurveys {
   std::shared_ptr<Matrix> find(const std::string& bucket);
   std::shared_ptr<Matrix> find_or_begin(const Shape& shape);
   void on_slab(store::Store& store, const store::BlockId& block);
+  void make_on_arrival(Matrix& matrix, const Rows& rows, const Part& strip);
   // Returns whether it had to be made.
   bool make(Matrix& matrix, const Rows& rows, const Part& strip);
 

@@ -52,7 +52,7 @@ numeric::Equilibrations Surveys::equilibrate_strips(const Rows& rows) {
   rows.for_each_part(
       [&](const Part& strip) { scales.emplace(strip.index, strips_.of(rows, strip)->scales); });
   numeric::Equilibrations all(rows.shape().n);
-  offload(Lane::compute, [&] {
+  offload(Lane::step, [&] {
     for (const auto& [strip, one] : scales) all.add(numeric::Equilibrations::decode(rows.shape().n, one));
   });
   return all;

@@ -59,6 +59,7 @@ struct Problem {
   pb::Method method = pb::DENSE;
   std::optional<ModelCost> model = {};  // if the matrix is computed
   bool is_kept_at_one_site = false;     // nearly all of its rows
+  bool is_coded = false;
 };
 
 // The workers that hold the tiles or compress them, and how the matrix is cut among them.

@@ -99,20 +99,30 @@ pb::Attempt low_rank_rung(const pb::Job& job, Index tile, numeric::low_rank::Acc
   return attempt;
 }
 
+// Neither another job's factors nor a fault say anything of a rung.
+bool counts(const pb::Attempt& attempt) { return !attempt.reused_factors() && !is_spoilt(attempt.outcome()); }
+
+pb::Attempt same_rung(const pb::Job& job, const pb::Attempt& last) {
+  pb::Attempt attempt = low_rank_rung(job, last.panel_width(), {last.tolerance(), last.bits()});
+  attempt.set_precision(last.precision());
+  attempt.set_cross(last.cross());
+  attempt.set_scaled_for_transpose(last.scaled_for_transpose());
+  if (is_fp64_rung(last)) attempt.set_fine_tolerance(last.fine_tolerance());
+  return attempt;
+}
+
 // The job's own attempts by one method, but for those by cross approximation, and the FP64 rung's.
 std::vector<const pb::Attempt*> climbed(const pb::Job& job, pb::Method method) {
   std::vector<const pb::Attempt*> attempts;
   for (const pb::Attempt& attempt : job.attempts()) {
-    if (attempt.method() == method && !attempt.reused_factors() && !attempt.cross() && !is_fp64_rung(attempt))
+    if (attempt.method() == method && counts(attempt) && !attempt.cross() && !is_fp64_rung(attempt))
       attempts.push_back(&attempt);
   }
   return attempts;
 }
 
 const pb::Attempt* last_fp64_rung(const pb::Job& job) {
-  const auto is_own = [](const pb::Attempt& attempt) {
-    return is_fp64_rung(attempt) && !attempt.reused_factors();
-  };
+  const auto is_own = [](const pb::Attempt& attempt) { return is_fp64_rung(attempt) && counts(attempt); };
   const auto last = std::ranges::find_if(job.attempts().rbegin(), job.attempts().rend(), is_own);
   return last == job.attempts().rend() ? nullptr : &*last;
 }
@@ -134,7 +144,7 @@ bool gave_way(const pb::Attempt& attempt) {
 bool has_failed_in_fp64(const pb::Job& job) {
   const pb::Attempt* const attempt = last_fp64_rung(job);
   return attempt && (attempt->passes() > 0 || attempt->outcome() == "ill_conditioned") &&
-         attempt->outcome() != "checkpoint_lost" && attempt->outcome() != "out_of_memory";
+         attempt->outcome() != "out_of_memory";
 }
 
 bool only_low_rank(const pb::Job& job) {
@@ -146,8 +156,7 @@ bool only_low_rank(const pb::Job& job) {
 // large.
 std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt& last) {
   const numeric::low_rank::Accuracy same{last.tolerance(), last.bits()};
-  if (last.outcome() == "checkpoint_lost" || gave_way(last))
-    return low_rank_rung(job, last.panel_width(), same);
+  if (gave_way(last)) return low_rank_rung(job, last.panel_width(), same);
   const auto tighter =
       std::ranges::find_if(kAccuracies, [&](const auto& each) { return each.tolerance < last.tolerance(); });
   if (may_go_dense(job)) {
@@ -178,7 +187,7 @@ std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt&
 
 // If nothing else can serve a transposed job, the low-rank ladder begins again in its equations' scales.
 std::optional<pb::Attempt> low_rank_in_best_scales(const pb::Job& job, const pb::Attempt& last) {
-  const bool fell_short = last.outcome() != "checkpoint_lost" && last.outcome() != "out_of_memory";
+  const bool fell_short = last.outcome() != "out_of_memory";
   const bool rescales =
       job.options().transpose() && !last.scaled_for_transpose() && fell_short && !may_go_dense(job);
   auto next = rescales ? low_rank_rung(job, first_tile(job), kAccuracies[0]) : low_rank_after(job, last);
@@ -192,7 +201,7 @@ std::optional<pb::Attempt> first_low_rank_rung(const pb::Job& job, std::optional
   bool cross = job.matrix().computed().has_points() && !job.has_scales();
   for (const pb::Attempt& attempt : job.attempts()) {
     if (!attempt.cross() || attempt.reused_factors()) continue;
-    sampled = attempt.tolerance(), cross = attempt.outcome() == "checkpoint_lost";
+    sampled = attempt.tolerance(), cross = false;
   }
   if (!sampled && !only_low_rank(job)) return std::nullopt;
   pb::Attempt attempt = low_rank_rung(job, first_tile(job), {sampled.value_or(kAccuracies[0].tolerance)});
@@ -254,11 +263,12 @@ std::optional<pb::Attempt> with_fp64_rung(const pb::Job& job, std::optional<pb::
   if (&last != last_fp64_rung(job)) return usual;
   const bool blames_rounds =
       last.skeleton_levels() > 0 && (last.outcome() == "too_rough" || last.outcome() == "growth");
-  return blames_rounds || last.outcome() == "checkpoint_lost" ? fp64_rung(job, last, last.fine_tolerance())
-                                                              : usual;
+  return blames_rounds ? same_rung(job, last) : usual;
 }
 
 }  // namespace
+
+bool is_spoilt(std::string_view outcome) { return outcome == "checkpoint_lost" || outcome == "diverged"; }
 
 bool has_fp64_rung_left(const pb::Job& job) { return !last_fp64_rung(job); }
 
@@ -286,6 +296,11 @@ bool may_be_low_rank(const pb::Job& job, const Settings& settings) {
 // Factors in the scales that were stated for the transpose's unknowns serve no other system.
 std::optional<pb::Attempt> next_attempt(const pb::Job& job, std::optional<double> sampled,
                                         bool has_fp64_rung) {
+  if (!job.attempts().empty()) {
+    const pb::Attempt& last = *job.attempts().rbegin();
+    if (last.method() == pb::LOW_RANK && !last.reused_factors() && is_spoilt(last.outcome()))
+      return same_rung(job, last);
+  }
   auto next = next_rung(job, sampled);
   if (has_fp64_rung) next = with_fp64_rung(job, std::move(next));
   if (next && job.has_scales()) next->set_scaled_for_transpose(job.options().transpose());

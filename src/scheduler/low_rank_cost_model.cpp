@@ -42,6 +42,10 @@ constexpr double kFineHolders = 2, kMostPatches = 128;
 constexpr double kMultipliedBytesPerS = 5e9, kProductFlopsPerByte = 1.5, kVectorNumberBytes = 4,
                  kVectorHops = 2;
 constexpr double kIterationsAfterRounds = 12, kColumnsInBatch = 16, kMostHelpers = 64;
+// Without a copy, a hard model takes up to 35 passes where a usual one takes six (journal/4401). Rows that
+// are gathered whole take so many times the bytes for one.
+constexpr Index kCrawlsMatterFrom = 10'000;
+constexpr double kMeanPassesWithoutCopy = 18, kFineOverRoughBytes = 2;
 // Of a worker's memory. Stored rows want most of it for the page cache.
 constexpr double kFineMemoryShare = 0.15, kFineMemoryShareOfModel = 0.4;
 // A worker sends as much as it receives, on the same core.
@@ -53,11 +57,16 @@ constexpr double kFarShareOfKeptRows = 0.2;
 constexpr double kRoundTripsToStart = 12, kRoundTripsPerPass = 3, kRoundTripsToPublish = 6;
 // Fitted to one run on 256 machines, in journal/1281.
 constexpr double kFewWorkers = 16, kWaitPerDoubling = 0.3;
+// Of a pass over a coded matrix, which waits for its slowest reader (journal/4341).
+constexpr double kDecodedBytesPerS = 2e9;
+constexpr Seconds kPassWaitPerDoubling{2};
 constexpr Seconds kHandoff{0.003};
 // Of the usual size of the factors, what a team has room for: its columns, and then the slabs.
 constexpr double kRoomForFactors = 5;
 // Of that size, the compressed matrix of the shortest waves.
 constexpr double kShortWaves = 3;
+// Fitted in journal/4320: three holders and the compressor, and what short waves make of the usual size.
+constexpr double kFineHoldersOfStored = 4, kFineOfShortWaves = 2.2;
 // For each byte of its share of the compressed matrix, a worker has two of strips. If pauses make all four
 // hosts of each task begin it, it also takes in eight of rows and columns, and sends as many. All of those
 // come before it asks for room.
@@ -88,10 +97,10 @@ class Model {
     const double columns = double(count), share = problem_.model ? kFineMemoryShareOfModel : kFineMemoryShare;
     return *std::ranges::min_element(kWaysToCompress, {}, [&](const Compressing& how) {
       const double held = (1 + kFineHolders) * fine_share(how);
-      if (held > (sketched_ ? share * double(hardware_.memory) : 0)) return Seconds::max();
+      if (held > (sketched_ || may_crawl() ? share * double(hardware_.memory) : 0)) return Seconds::max();
       // Half of the patches' filling is hidden behind the factorisation.
       return gathering(how) + transfer(held) / 2 + passes(how) * exact_product(columns) +
-             iterations_ * fine_product(how, columns);
+             iterations_ * fine_product(how, columns) + decoding_for_want_of_a_copy(how);
     });
   }
 
@@ -146,8 +155,17 @@ class Model {
     return Seconds(share / (cached ? kScannedBytesPerS * team_.threads : kDiskBytesPerS));
   }
 
+  bool may_crawl() const { return !problem_.model && !sketched_ && problem_.n >= kCrawlsMatterFrom; }
   double passes(const Compressing& how) const {
-    return how.fine_tolerance > 0 ? how.exact_passes : iterations_;
+    return how.fine_tolerance > 0 ? how.exact_passes : may_crawl() ? kMeanPassesWithoutCopy : iterations_;
+  }
+  // The few passes that any copy leaves cost alike.
+  Seconds decoding_for_want_of_a_copy(const Compressing& how) const {
+    if (!problem_.is_coded || how.fine_tolerance > 0) return {};
+    const double share = n_ * n_ * entry_bytes(problem_.dtype) / double(team_.workers);
+    return (iterations_ - kWaysToCompress[1].exact_passes) *
+           (Seconds(share / kDecodedBytesPerS / team_.threads) +
+            kPassWaitPerDoubling * std::log2(std::max(1.0, double(team_.workers) / kFewWorkers)));
   }
   double fine_bytes(const Compressing& how) const {
     return numbers_per_entry(problem_.dtype) * how.fine_bytes * std::pow(n_ / kFittedOrder, kFineGrowth);
@@ -155,7 +173,7 @@ class Model {
 
   double fetched(const Compressing& how) const {
     if (cross_) return 0;
-    const double whole = n_ * n_ * kPackedNumberBytes;
+    const double whole = n_ * n_ * kPackedNumberBytes * (how.fine_tolerance > 0 ? kFineOverRoughBytes : 1);
     return numbers_per_entry(problem_.dtype) *
            (sketched_ ? how.fetched_bytes * std::pow(n_ / kFittedOrder, kFetchedGrowth) : whole);
   }
@@ -261,9 +279,11 @@ double fine_tolerance_for(const Problem& problem, Index right_hand_sides, const 
 
 // The patches. The strips fit in the room for the factors, of which the rounds need little.
 Bytes fine_memory_of(const Problem& problem, const Team& team, const Hardware& hardware) {
-  if (!problem.model || problem.method != pb::LOW_RANK) return 0;
+  if (problem.method != pb::LOW_RANK) return 0;
   const Model model(problem, team, hardware);
-  return Bytes(kFineHolders * model.fine_share(model.best_way(1)));
+  const double waves = problem.dtype == pb::COMPLEX128 ? kFineOfShortWaves : 1;
+  return Bytes((problem.model ? kFineHolders : kFineHoldersOfStored * waves) *
+               model.fine_share(model.best_way(1)));
 }
 
 bool rounds_fit(double compressed_bytes, double memory) {
@@ -274,7 +294,7 @@ bool rounds_fit_at_high_ranks(Index n, Dtype dtype, double memory) {
   return rounds_fit(kShortWaves * factor_bytes({n, pb::FP32, dtype}), memory);
 }
 
-// At worst every tile comes whole. Those rows are gone before the team begins, and the fine copy gives way.
+// At worst every tile comes whole. Those rows are gone before the team begins.
 Bytes memory_of(const Problem& problem, Index workers) {
   const double gathered =
       problem.model && problem.model->has_points

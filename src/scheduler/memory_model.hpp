@@ -15,6 +15,9 @@ inline constexpr Bytes kLeastWindow = 160 * kMiB;
 // With the panels of fewer steps, a worker often waits for the next.
 inline constexpr Index kStepsAhead = 3;
 
+// Each time that a job is crowded out, its reservation doubles. After so many it has its workers to itself.
+inline constexpr Index kMostCrowdedOut = 4;
+
 // The sides of one worker's unfinished tiles, which set the size of the panels that it needs.
 struct Panels {
   Bytes of_one_step() const;     // multipliers and pivot rows

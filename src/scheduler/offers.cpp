@@ -6,6 +6,7 @@
 #include "core/repeated_field.hpp"
 #include "lu/low_rank/team.hpp"
 #include "scheduler/low_rank_cost_model.hpp"
+#include "scheduler/memory_model.hpp"
 #include "scheduler/reservations.hpp"
 
 namespace farsolve::scheduler {
@@ -105,11 +106,20 @@ void Reservations::fit_in(Reservation& reservation) const {
   const auto is_model = [](const Reservation& other) { return other.place->outline.matrix().has_computed(); };
   const bool has_spare = (reservation.method == pb::LOW_RANK || std::ranges::any_of(running_, is_model)) &&
                          !is_large(reservation, workers_) && std::ranges::none_of(running_, is_own);
+  // Teams overlap by chance, so a few workers always have more jobs than the others.
+  double mean_company = 0;
+  for (const Index worker : reservation.workers)
+    mean_company += double(loads_[worker].jobs_by_method[pb::LOW_RANK]);
+  mean_company /= double(reservation.workers.size());
   const auto is_full = [&](const Load& load) {
     if (reservation.is_slight())
       return load.slight_jobs >= kMostSlightJobsOnWorker + has_spare * kSparePlaces;
-    return load.jobs_by_method[reservation.method] >= kMostJobsOnWorker + has_spare * kSparePlaces;
+    const Index places = kMostJobsOnWorker + has_spare * kSparePlaces;
+    if (reservation.is_minor()) return load.minor_jobs >= places;
+    return load.jobs_by_method[reservation.method] >= places &&
+           (!reservation.is_heavy() || mean_company > double(places - 1));
   };
+  const Bytes needed = reservation.memory + (reservation.is_heavy() ? kFixedWorkingMemory : 0);
   const bool factors_densely =
       reservation.method == pb::DENSE && !reservation.place->finds_factors() && !reservation.is_slight();
   const auto wait_for = [&](Seconds time, const auto& reason) {
@@ -123,7 +133,8 @@ void Reservations::fit_in(Reservation& reservation) const {
     const Reservation &first = *load.first_to_end, &last = *load.last_to_end;
     busy = std::max(busy, load.busy);
     company = std::max(company, load.jobs);
-    if (load.memory + reservation.memory > workers_[worker].memory) {
+    if (load.memory + needed > workers_[worker].memory) {
+      reservation.lacks_memory = true;
       wait_for(first.ends, [&] {
         return fmt::format("Waiting for memory: it needs {:.2f} GB on each of {} workers.",
                            reservation.memory / 1e9, reservation.workers.size());
@@ -209,6 +220,11 @@ Reservation Reservations::offer(const QueuePlace& place, pb::Method method) cons
     return reservation;
   }
 
+  if (auto team = method == pb::LOW_RANK ? where_it_lies(place) : std::nullopt) {
+    fit_in(*team);
+    team->ring_holders = ring_holders_for(*team);
+    return std::move(*team);
+  }
   std::vector<Reservation> reservations = candidates(place, method);
   if (job.n() <= settings_.one_site_up_to_n)
     prefer(reservations, [](const Reservation& reservation) { return reservation.team.sites == 1; });
@@ -235,14 +251,25 @@ Reservation Reservations::offer(const QueuePlace& place, pb::Method method) cons
   for (Reservation& reservation : reservations) fit_in(reservation);
   Reservation chosen = choose(std::move(reservations));
   if (method != pb::LOW_RANK || place.finds_factors()) return chosen;
-  if (auto team = on_its_team(place); team && team->workers.size() <= kMostForTeam * chosen.workers.size())
-    chosen = std::move(*team);
+  if (auto team = on_its_team(place); team && team->workers.size() <= kMostForTeam * chosen.workers.size()) {
+    fit_in(*team);
+    if (team->reason.empty()) chosen = std::move(*team);
+  }
   chosen.ring_holders = ring_holders_for(chosen);
   return chosen;
 }
 
-// A low-rank job reads where its matrix lies, so there it meets no other worker's pauses. But it does not
-// wait for its team, and needs room for short waves.
+// A heavy job waits for its team. On any others it would keep those as busy, unknown to the queue, and a few
+// would do all the rest (journal/4320).
+std::optional<Reservation> Reservations::where_it_lies(const QueuePlace& place) const {
+  Reservation all = on_all_workers(place, pb::LOW_RANK);
+  if (!all.is_heavy() || place.finds_factors() || place.follows) return std::nullopt;
+  if (auto team = on_its_team(place)) return team;
+  return place.outline.matrix().has_coding() ? std::optional(std::move(all)) : std::nullopt;
+}
+
+// A low-rank job reads where its matrix lies, so there it meets no other worker's pauses. But it needs room
+// for short waves.
 std::optional<Reservation> Reservations::on_its_team(const QueuePlace& place) const {
   const pb::Job& job = place.outline;
   std::vector<Index> workers = numbers_of(job.affinity().team());
@@ -255,8 +282,7 @@ std::optional<Reservation> Reservations::on_its_team(const QueuePlace& place) co
       !low_rank::rounds_fit_at_high_ranks(job.n(), job.matrix().dtype(),
                                           double(team.team.workers) * double(hardware_.memory)))
     return std::nullopt;
-  fit_in(team);
-  return team.reason.empty() ? std::optional(std::move(team)) : std::nullopt;
+  return team;
 }
 
 // Two rings, each in one site if it can be, of the workers that are in the fewest teams.
@@ -310,7 +336,7 @@ pb::LowRankAllocation Reservations::low_rank_allocation_of(const Reservation& re
   const pb::Job& job = reservation.place->outline;
   allocation.set_fine_tolerance(
       low_rank::fine_tolerance_for({job.n(), pb::FP32, job.matrix().dtype(), pb::LOW_RANK, model_cost_of(job),
-                                    !job.matrix().kept_at_site().empty()},
+                                    !job.matrix().kept_at_site().empty(), job.matrix().has_coding()},
                                    job.rhs_count(), reservation.team, hardware_));
   allocation.mutable_expected()->set_slowdown(slowdown);
   allocation.mutable_expected()->set_load_s(slowdown * reservation.cost.loading.count());

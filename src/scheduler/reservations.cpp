@@ -6,6 +6,7 @@
 
 #include "scheduler/ladder.hpp"
 #include "scheduler/low_rank_cost_model.hpp"
+#include "scheduler/memory_model.hpp"
 
 namespace farsolve::scheduler {
 namespace {
@@ -14,8 +15,26 @@ using control::QueuePlace;
 
 // Of the queue, for the backlog.
 constexpr Index kMostCounted = 32;
+// Of a raw matrix. A smaller one is solved in seconds.
+constexpr Bytes kHeavyFrom = 16 * kGiB;
+
+bool is_stored_low_rank(const Reservation& reservation) {
+  return reservation.method == pb::LOW_RANK && !reservation.place->outline.matrix().has_computed();
+}
+
+bool is_load_case(const QueuePlace& place) {
+  return place.finds_factors() && control::may_share_passes(place.outline);
+}
 
 }  // namespace
+
+bool Reservation::is_heavy() const {
+  const pb::Job& job = place->outline;
+  return is_stored_low_rank(*this) && !is_load_case(*place) &&
+         job.n() * job.n() * entry_bytes(job.matrix().dtype()) >= kHeavyFrom;
+}
+
+bool Reservation::is_minor() const { return is_stored_low_rank(*this) && !is_heavy(); }
 
 // A dense job has most of its arithmetic early.
 double Reservation::utilisation() const {
@@ -80,8 +99,13 @@ Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
     used[site_of_[worker]] = true;
   }
   const pb::Attempt attempt = first_attempt(job, method);
-  const Problem problem{job.n(), attempt.precision(), attempt.dtype(),
-                        method,  model_cost_of(job),  !job.matrix().kept_at_site().empty()};
+  const Problem problem{job.n(),
+                        attempt.precision(),
+                        attempt.dtype(),
+                        method,
+                        model_cost_of(job),
+                        !job.matrix().kept_at_site().empty(),
+                        job.matrix().has_coding()};
   const bool has_width = place.running || job.options().panel_width() > 0 || method == pb::LOW_RANK;
   const Team team = arrange(problem,
                             {.workers = std::ssize(workers),
@@ -95,16 +119,32 @@ Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
             .factoring = {},
             .refining = cost.refining,
             .busy = cost.busy * (cost.refining / cost.total())};
-  return {.place = &place,
-          .workers = std::move(workers),
-          .method = method,
-          .team = team,
-          .cost = cost,
-          .memory = memory_of(problem, std::max<Index>(1, threads / most_threads)) +
-                    low_rank::fine_memory_of(problem, team, hardware_),
-          .busy = cost.busy,
-          .idle = cost.total() - cost.busy,
-          .ends = cost.total()};
+  Reservation reservation{.place = &place,
+                          .workers = std::move(workers),
+                          .method = method,
+                          .team = team,
+                          .cost = cost,
+                          .busy = cost.busy,
+                          .idle = cost.total() - cost.busy,
+                          .ends = cost.total()};
+  reservation.memory = memory_for(reservation, problem, std::max<Index>(1, threads / most_threads));
+  return reservation;
+}
+
+// What jobs keep only to save time is not reserved: see SpareMemory.
+Bytes Reservations::memory_for(const Reservation& reservation, const Problem& problem,
+                               Index equal_workers) const {
+  Bytes memory =
+      memory_of(problem, equal_workers) + low_rank::fine_memory_of(problem, reservation.team, hardware_);
+  // Its factors are there already.
+  if (reservation.is_minor() && is_load_case(*reservation.place)) memory = kFixedWorkingMemory;
+  // The rest is the worker's own, for which fit_in() leaves room once.
+  if (reservation.is_heavy()) memory -= kFixedWorkingMemory / 2;
+  const Index times = reservation.place->outline.crowded_out();
+  if (times == 0 || reservation.method != pb::LOW_RANK) return memory;
+  Bytes all = std::numeric_limits<Bytes>::max();
+  for (const Index worker : reservation.workers) all = std::min(all, workers_[worker].memory);
+  return std::max(memory, times < kMostCrowdedOut ? std::min(all, memory << times) : all);
 }
 
 Reservation Reservations::on_all_workers(const QueuePlace& place, pb::Method method) const {
@@ -175,7 +215,9 @@ void Reservations::count_loads() {
     for (const Index worker : reservation.ring_holders) ++loads_[worker].teams;
     for (const Index worker : reservation.workers) {
       Load& load = loads_[worker];
-      ++load.jobs, ++(reservation.is_slight() ? load.slight_jobs : load.jobs_by_method[reservation.method]);
+      ++load.jobs, ++(reservation.is_slight()  ? load.slight_jobs
+                      : reservation.is_minor() ? load.minor_jobs
+                                               : load.jobs_by_method[reservation.method]);
       load.busy += reservation.busy;
       load.utilisation += reservation.utilisation();
       load.memory += reservation.memory;
@@ -186,7 +228,7 @@ void Reservations::count_loads() {
   for (auto& site : sites_) {
     std::ranges::sort(site, {}, [&](Index i) {
       // Jobs that are overdue seem to have no work left, but they keep their places.
-      const bool is_full = loads_[i].jobs_by_method[pb::LOW_RANK] >= kMostJobsOnWorker;
+      const bool is_full = loads_[i].jobs_by_method[pb::LOW_RANK] + loads_[i].minor_jobs >= kMostJobsOnWorker;
       return std::tuple(is_full, loads_[i].busy, loads_[i].jobs, loads_[i].memory - workers_[i].memory, i);
     });
   }

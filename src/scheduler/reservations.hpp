@@ -23,6 +23,10 @@ struct Reservation {
   double utilisation() const;  // of its workers' threads, if it had them to itself
   // It mostly waits for its own bookkeeping.
   bool is_slight() const { return joins || (workers.size() == 1 && control::is_small(place->outline)); }
+  // Of low-rank jobs on stored matrices. A heavy one keeps all the holders of its matrix busy. A minor one
+  // has a small matrix, or brings only a few loads, and takes no heavy one's place.
+  bool is_heavy() const;
+  bool is_minor() const;
 
   const control::QueuePlace* place;
   std::vector<Index> workers;  // none if no room would let it start
@@ -38,7 +42,8 @@ struct Reservation {
   Seconds starts{};
   Seconds ends{};
   std::string reason = {};  // why it does not start now; empty if it can
-  bool joins = false;       // the load cases that run on its matrix, whose reservation serves it too
+  bool lacks_memory = false;
+  bool joins = false;  // the load cases that run on its matrix, whose reservation serves it too
 };
 
 // The cluster as the running jobs have it reserved. The queue must outlive it.
@@ -68,7 +73,7 @@ class Reservations {
   struct Load {
     Index jobs = 0;
     std::array<Index, pb::Method_ARRAYSIZE> jobs_by_method{};
-    Index slight_jobs = 0;  // which are not among those
+    Index slight_jobs = 0, minor_jobs = 0;  // which are not among those
     Index teams = 0;
     Seconds busy{};
     double utilisation = 0;
@@ -82,6 +87,8 @@ class Reservations {
   Reservation on_all_workers(const control::QueuePlace& place, pb::Method method) const;
   Reservation on_its_allocation(const control::QueuePlace& place, pb::Method method) const;
   std::optional<Reservation> on_its_team(const control::QueuePlace& place) const;
+  Bytes memory_for(const Reservation& reservation, const Problem& problem, Index equal_workers) const;
+  std::optional<Reservation> where_it_lies(const control::QueuePlace& place) const;
   std::vector<Index> numbers_of(const google::protobuf::RepeatedPtrField<std::string>& names) const;
   std::vector<std::string> names_of(const std::vector<Index>& workers) const;
   std::vector<Index> ring_holders_for(const Reservation& reservation) const;

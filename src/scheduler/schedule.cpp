@@ -25,11 +25,15 @@ constexpr double kBrief = 0.1;
 constexpr double kBriefBesideDense = 0.5;
 
 // Only the jobs that came before a blocked one count, so the passing stops when they end.
-bool is_brief(const Reservation& reservation, const QueuePlace& blocked, const Reservations& reservations) {
+// Beside a heavy job, a slight or a minor one is brief whatever the estimates say.
+bool is_brief(const Reservation& reservation, const Reservation& blocked, const Reservations& reservations) {
+  const bool is_lesser = blocked.is_heavy() && (reservation.is_slight() || reservation.is_minor());
+  if (is_lesser && !blocked.lacks_memory) return true;  // it takes nothing that the other waits for
   return std::ranges::any_of(reservations.running(), [&](const Reservation& other) {
     const double part =
         reservation.method == pb::LOW_RANK && other.method == pb::DENSE ? kBriefBesideDense : kBrief;
-    return other.place->queued < blocked.queued && reservation.ends <= part * other.ends;
+    return other.place->queued < blocked.place->queued &&
+           (reservation.ends <= part * other.ends || (is_lesser && other.is_heavy()));
   });
 }
 
@@ -58,7 +62,7 @@ bool is_in_turn(const QueuePlace& place, const QueuePlace& other) {
 bool may_pass(const Reservation& reservation, const Reservation& blocked, const Reservations& reservations) {
   const QueuePlace &place = *reservation.place, &other = *blocked.place;
   const bool in_turn = is_in_turn(place, other);
-  if (is_brief(reservation, other, reservations)) return in_turn || place.lone;
+  if (is_brief(reservation, blocked, reservations)) return in_turn || place.lone;
   return in_turn && blocked.workers.empty();  // a job that waits for its matrix has no use for idle workers
 }
 

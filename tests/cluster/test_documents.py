@@ -21,7 +21,7 @@ from farsolve_lab.manual import manual_of
 PAGES = ["README.md", *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob("docs/**/*.md"))]
 OTHERS = ["CHANGELOG.md", *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob("tests/audit/*.md"))]
 JOURNAL = sorted(str(entry.relative_to(ROOT)) for entry in ROOT.glob("journal/*.md"))
-MARKS = re.compile(r"(sh|python)( needs=(machines|root|time))?|usage|(text|toml|json|yaml)( file=\S+)?")
+MARKS = re.compile(r"(sh|python)( needs=(machines|root|time))?|julia|usage|(text|toml|json|yaml)( file=\S+)?")
 PROGRAMS = re.compile(r"(?:^|[\s(])(?:build/bin/)?(farsolve|(?:bench|scripts)/[\w-]+)(?=\s|$)([^;&)]*)")
 
 
@@ -199,3 +199,17 @@ def test_a_page_that_starts_a_cluster_needs_no_other(page: str, scratch: Path,
 @pytest.mark.parametrize("page", [page for page in PAGES if code_of(page) and page not in WITH_OWN_CLUSTER])
 def test_the_blocks_of_a_page_run_in_order(page: str, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     run_page(page, scratch, monkeypatch)
+
+
+JULIA = shutil.which("julia", path=f"{ROOT}/build/julia/bin:{os.environ['PATH']}")
+
+
+@pytest.mark.skipif(not JULIA, reason="there is no Julia, which scripts/install-julia tries to get")
+@pytest.mark.usefixtures("configured")
+def test_the_recipe_for_julia_solves_and_reports_a_refusal(scratch: Path) -> None:
+    [recipe] = (block.text for block in blocks("docs/recipes.md") if block.mark == "julia")
+    refusal = "try farsolve(ones(3, 3), [1.0, 2, 3]) catch problem print(problem.msg) end"
+    environment = {"LD_LIBRARY_PATH": str(program().parents[1] / "lib"), "JULIA_DEPOT_PATH": f"{scratch}:"}
+    said = subprocess.run([str(JULIA), "--startup-file=no", "-O0", "-e", recipe + refusal], check=True,
+                          env=os.environ | environment, stdout=subprocess.PIPE, text=True, timeout=600).stdout
+    assert "singular" in said

@@ -260,7 +260,7 @@ def test_no_dataset_is_passed_over_that_may_be_the_one_meant(cluster, loads_in, 
 
 
 @pytest.mark.parametrize("file", ["model.npz", "model.h5", "model.mat"])
-@pytest.mark.parametrize("name", ["x", "coords"])
+@pytest.mark.parametrize("name", ["x", "coords", "node_pos_x"])
 def test_a_mesh_or_an_answer_beside_a_is_not_taken_for_b(loads_in, file, name):
     arrays = {"K": A, name: B}
     np.savez("model.npz", **arrays), scipy.io.savemat("model.mat", arrays)

@@ -33,12 +33,14 @@ class Relay(socketserver.ThreadingTCPServer):
         self.only, self.secret = only, secret
         self.address = f"127.0.0.1:{self.server_address[1]}"
         self.seen: list[bytes] = []
+        self.openings: set[bytes] = set()
 
 
 class Tunnel(socketserver.StreamRequestHandler):
     server: Relay
 
     def asked_for(self) -> str:
+        self.server.openings.add(self.request.recv(1, socket.MSG_PEEK))
         head = b"".join(iter(lambda: self.rfile.readline().strip() + b"\n", b"\n"))
         target = head.split()[1].decode() if head.startswith(b"CONNECT ") else ""
         credentials = b"Proxy-Authorization: Basic " + base64.b64encode(self.server.secret) + b"\n"
@@ -76,6 +78,17 @@ def in_office(cluster: Cluster, folder: Path, first: str = "", endpoints: str | 
     office.config = folder / f"{new_id()}.toml"
     office.config.write_text(f"{first}\n{head}{mark}{rest if endpoints is None else endpoints}")
     return office
+
+
+def test_a_connection_that_a_refusal_has_closed_opens_a_new_tunnel(cluster: Cluster, scratch: Path) -> None:
+    with serving(Relay(cluster, secret=b"ann:word")) as proxy:
+        config = in_office(cluster, scratch, f'proxy = "http://ann:word@{proxy.address}"').config
+        config.write_text(config.read_text().replace(cluster.token, cluster.token[::-1]))
+        client = farsolve.Client(config)
+        for _ in range(3):  # each is refused before its body is sent
+            with pytest.raises(farsolve.Error, match="token"):
+                client.solve(numbers(600, 600), numbers(600), timeout=60)
+    assert proxy.openings <= {b"C", b""}
 
 
 def test_a_proxy_and_a_port_forward_carry_a_solve_unless_they_are_set_wrongly(cluster: Cluster,

@@ -141,3 +141,36 @@ def test_a_block_that_is_turned_is_refused_here_too() -> None:
     a = np.triu(np.ones((40, 40)))
     with pytest.raises(farsolve.InvalidInput, match="has the shape"):
         farsolve.solve(farsolve.Blocks(lambda rows, cols: a[np.ix_(rows, cols)].T, 40), a[0], here=True)
+
+
+@pytest.mark.parametrize("coding", ["raw", "coded"])
+def test_a_resumed_upload_asks_only_for_the_rows_that_are_missing(coding: Any) -> None:
+    n, id = 2100, new_id()
+    a, b, asked = 1 / (0.5 + abs(np.arange(n)[:, None] - np.arange(n))), np.ones(n), []
+    strip = 512
+
+    def f(rows: Array, cols: Array) -> Array:
+        asked.extend(rows)
+        return a[np.ix_(rows, cols)]
+
+    def upload(rows: slice, resume: bool) -> list[int]:
+        asked.clear()
+        farsolve.Client().upload(farsolve.Blocks(f, n), id=id, n=n, rows=rows, run=run, coding=coding,
+                                 resume=resume)
+        return sorted(asked)
+
+    run = farsolve.Client().begin(id)
+    assert upload(slice(strip), True) == list(range(strip))
+    assert upload(slice(2 * strip, 3 * strip), False) == list(range(2 * strip, 3 * strip))
+    assert upload(slice(n), True) == [*range(strip, 2 * strip), *range(3 * strip, n)]
+    assert upload(slice(n), True) == []
+    assert a @ farsolve.Client().commit(id, b, run=run).result() == pytest.approx(b, abs=1e-8)
+    a[0, 0] = 7  # the job is bound, so its rows are compared after all
+    with pytest.raises(farsolve.IdTaken):
+        upload(slice(n), True)
+
+
+@pytest.mark.parametrize("options", [{}, {"run": "mine", "stay": True}])
+def test_only_a_run_can_be_resumed(options: dict[str, Any]) -> None:
+    with pytest.raises(farsolve.InvalidInput, match="resume needs the run"):
+        farsolve.Client().upload(np.eye(2), id=new_id(), n=2, rows=slice(2), resume=True, **options)

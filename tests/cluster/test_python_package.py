@@ -37,7 +37,7 @@ print(farsolve.solve(sys.argv[1] + ":order=C", [5, 8]))
 
 
 def copy_sources(folder: Path) -> Path:
-    """pip builds inside them."""
+    """pip builds inside them. They are too few for the command, whose build takes minutes."""
     for name in ("clients", "cmake", "proto", "src"):
         shutil.copytree(ROOT / name, folder / name)
     for name in ("CMakeLists.txt", "pyproject.toml"):
@@ -64,7 +64,11 @@ def test_a_wheel_carries_the_library_the_program_and_what_they_need(scratch: Pat
     here = SOLVE.format(", here=True")
     alone = run(scratch / "venv/bin/python", "-I", "-c", here, PATH="", FARSOLVE_CONFIG="")
     assert alone.stdout == "[1. 2.]\n"
-    needed = run("ldd", package / "lib/libfarsolve.so", package / "bin/farsolve-hdf5").stdout
+    command, model = scratch / "venv/bin/farsolve", scratch / "model"
+    run(command, "example", "dam", 300, model, PATH="")
+    run(command, "solve", model / "A.npy", model / "b.npy", "-o", model / "x.npy", PATH="")
+    run(command, "example", "dam", 300, "--check", model / "x.npy", PATH="")
+    needed = run("ldd", package / "lib/libfarsolve.so", *package.glob("bin/*")).stdout
     foreign = {name for name, path in re.findall(r"lib(\S+)\.so\S* => (.*)", needed) if "venv" not in path}
     assert "c" in foreign and foreign <= {"c", "m", "resolv", "stdc++", "gcc_s", "ssl", "crypto", "z"}
 
@@ -76,6 +80,7 @@ def test_pip_builds_it_from_a_git_url(scratch: Path, ending: str) -> None:
     for words in (["init"], ["add", "."], ["commit", "-m", "All"]):
         run("git", "-C", source, "-c", "user.name=test", "-c", "user.email=test@farsolve.example", *words)
     install_and_solve(f"git+file://{source}{ending}", scratch)
+    assert not (scratch / "venv/bin/farsolve").exists()  # it would hide the one on the PATH
 
 
 @pytest.mark.parametrize("hidden, named", [("PATH", "CMake"), ("PKG_CONFIG_LIBDIR", "hdf5-serial")])

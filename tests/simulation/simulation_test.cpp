@@ -286,6 +286,20 @@ TEST(Simulation, KeepsOneHistoryWhenSkeletonTasksDiffer) {
     EXPECT_GE(findings.paths[path].seeds.size(), 3u) << path << " seldom ran";
 }
 
+TEST(Simulation, BeginsAfreshWhenTheTasksOfACodedMatrixDiffer) {
+  Campaign campaign = chosen_campaign(kDifferingTasksSeeds);
+  campaign.draw = [](Seed seed, Index workers) {
+    Scenario scenario = Scenario::draw_differing_tasks(seed, workers);
+    scenario.client_tasks[0].cut_seed = seed | 1, scenario.client_tasks[0].has_fingerprint = true;
+    return scenario;
+  };
+  Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kDifferingTasksSeeds || campaign.workers != 0) return;
+  EXPECT_GE(findings.paths["solve.attempt_diverged"].seeds.size(), 2u);
+}
+
 TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyRhs) {
   Campaign campaign = chosen_campaign(kManyRhsSeeds);
   campaign.draw = Scenario::draw_many_rhs;

@@ -57,6 +57,16 @@ TEST(Team, IsAllThatALoadCasesEpochCallsHoweverLargeTheCluster) {
   }
 }
 
+TEST(Team, IsAllThatAnUploadsEpochCallsUnlessItIsAQuarterOfTheCluster) {
+  for (const Index workers : {32, 96}) {
+    play(workers, [=](Cluster&, TeamJobs& jobs) {
+      const auto requests = jobs.solve().requests;
+      EXPECT_EQ(requests.at("Fence") > kTeam + 1, workers <= 4 * kTeam);
+      EXPECT_LE(requests.at("PrepareLowRank"), kTeam + 1);
+    });
+  }
+}
+
 TEST(Team, GoesOnWithoutASilentMemberOrOutsider) {
   for (const bool in_team : {false, true}) {
     play(32, [=](Cluster& cluster, TeamJobs& jobs) {

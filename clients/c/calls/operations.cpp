@@ -159,6 +159,7 @@ Json upload(Call& call, const Json& request) {
   share.first_row = first_row;
   if (request.at("stay")) share.stay = [] {};
   share.run = text(request, "run");
+  share.resumes = request.value("resume", false);
   share.coding = client::parse_coding(text(request, "coding")).value();
   client::upload_rows(call.cluster(), share, reporter(call, request)).value();
   return {};

@@ -163,15 +163,21 @@ class Client:
     # the call then returns only after a commit made elsewhere. Turn it on for a large matrix, at all its
     # senders or none, if they can run beside the commit (journal/0513).
     def upload(self, a_rows: Matrix, *, id: str, n: int, rows: range | slice, stay: bool = False,
-               run: str | None = None, coding: Coding = "auto", timeout: float | None = None) -> None:
+               run: str | None = None, coding: Coding = "auto", resume: bool = False,
+               timeout: float | None = None) -> None:
         """Uploads consecutive `rows` of an n x n matrix. Once all have been, one machine commits.
 
         A commit takes only the rows of its own `run`, which one process gets from begin() and passes
         to the others. Rows without one can be committed only by this Client, unless they stay.
 
         With `stay` it returns only when the job is acknowledged, and sends again what is lost. If all
-        senders stay, a large job starts sooner, and the commit, made elsewhere, waits for their rows."""
+        senders stay, a large job starts sooner, and the commit, made elsewhere, waits for their rows.
+
+        `resume` is your word that the run holds only rows of this very matrix. Those that have arrived are
+        then neither computed nor compared."""
         deadline = Deadline(timeout)
+        if resume and (stay or not run):
+            raise InvalidInput("resume needs the run that begin() gave for this matrix, and cannot stay")
         if isinstance(rows, slice):
             rows = range(n)[rows]
         if not isinstance(rows, range) or rows.step != 1 or not 0 <= rows.start <= rows.stop <= n:
@@ -189,8 +195,8 @@ class Client:
             self._own_runs.pop(id, None)
         with ExitStack() as open_files, concerning(id, "It is safe to repeat the call."):
             self._session.call("upload", id=id, n=int(n), first_row=rows.start, rows=len(rows), run=run or "",
-                               stay=bool(stay), coding=coding, progress=self._session.progress,
-                               deadline=deadline,
+                               stay=bool(stay), resume=bool(resume), coding=coding,
+                               progress=self._session.progress, deadline=deadline,
                                sources={"A": open_matrix(a_rows, open_files, (len(rows), n), rows.start)})
         owed.difference_update(rows)
 

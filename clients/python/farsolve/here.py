@@ -22,16 +22,16 @@ from .status import Json, failure_of
 PACKAGE = Path(__file__).resolve().parent
 
 
-def _command() -> tuple[str, dict[str, str]]:
-    """With what it adds to the environment. A package in a checkout uses that checkout's build."""
+def _command() -> str:
+    """A package in a checkout uses that checkout's build."""
     if (carried := PACKAGE / "bin/farsolve").exists():
-        return str(carried), {"LD_LIBRARY_PATH": f"{PACKAGE}/lib/programs:{PACKAGE}/lib"}
+        return str(carried)
     if PACKAGE.match("clients/python/farsolve") and (PACKAGE.parents[2] / "build/bin/farsolve").exists():
-        return str(PACKAGE.parents[2] / "build/bin/farsolve"), {}
+        return str(PACKAGE.parents[2] / "build/bin/farsolve")
     if found := shutil.which("farsolve"):
-        return found, {}
-    raise InvalidInput("here=True needs the farsolve command. Put it on the PATH, or install a wheel that "
-                       "was made from a whole build, with FARSOLVE_PREFIX")
+        return found
+    raise InvalidInput("here=True needs the farsolve command. Put it on the PATH, or install the package "
+                       "again after scripts/install, which lets it build the command")
 
 
 def _slabs(source: Source, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Iterator[Array]:
@@ -89,9 +89,8 @@ class Call:
     """Of the command."""
 
     def __init__(self) -> None:
-        self._program, added = _command()
+        self._program = _command()
         self.flags: list[str] = []
-        self.environment = os.environ | added
         self.paths: dict[str, str] = {}  # by the input's name
         self.copies: dict[str, str] = {}  # the names of those that are copies, by their paths
         self.descriptors: list[int] = []
@@ -133,7 +132,7 @@ def solve(sources: dict[str, Source], options: Json, timeout: float | None) -> A
         try:
             done = subprocess.run(call.words("--json", "solve", "--here", f"--output={x_file}"),
                                   stdin=subprocess.DEVNULL, capture_output=True, timeout=timeout,
-                                  pass_fds=call.descriptors, env=call.environment)
+                                  pass_fds=call.descriptors)
         except subprocess.TimeoutExpired:
             raise Timeout(f"timed out after {timeout} s; nothing was saved") from None
         if done.returncode < 0 or not done.stdout:

@@ -50,7 +50,7 @@ class LocalFactors:
             # In a session of its own, so that Ctrl-C at a prompt leaves the factors alone.
             self._process = subprocess.Popen(
                 call.words("serve-here"), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self._said,
-                pass_fds=call.descriptors, env=call.environment, start_new_session=True)
+                pass_fds=call.descriptors, start_new_session=True)
             self._finalizer = weakref.finalize(self, _end, self._process, self._parent, files.pop_all())
         with self._exchange(deadline):
             outcome = self._receive()

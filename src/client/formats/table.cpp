@@ -248,11 +248,20 @@ class Reading {
                   [](std::string_view cell) { return cell.starts_with('[') || cell.starts_with('('); });
     const auto found = std::ranges::find_if(cells, is_heading_of_coordinates);
     // Between spaces, each word of a title is a cell.
-    if (found == cells.end() || (delimiter_.sign == ' ' && std::ssize(cells) != cols)) return;
-    refuse(*file_,
-           "has a column headed {:?}, which may hold coordinates; name those that hold the numbers, as in "
-           "{}:columns={}-{}, which keeps it",
-           *found, file_->name(), 1 + has_an_index(), cols);
+    const bool are_headings = delimiter_.sign != ' ' || std::ssize(cells) == cols;
+    const auto doubt = [&](const std::string& column) {
+      refuse(*file_,
+             "has a column {}, which may hold coordinates; name those that hold the numbers, as in "
+             "{}:columns={}-{}, which keeps it",
+             column, file_->name(), 1 + has_an_index(), cols);
+    };
+    if (found != cells.end() && are_headings && !are_numbered_cases(cells))
+      doubt(fmt::format("headed {:?}", *found));
+    const auto loads = std::span(nodal_).subspan(has_an_index());
+    const auto nodal = std::ranges::find_if(loads, &NodalValues::are_possible);
+    if (nodal != loads.end() && std::ranges::any_of(loads, &NodalValues::differ_within_a_node))
+      doubt(
+          fmt::format("{} whose numbers repeat as a node's do", nodal - loads.begin() + 1 + has_an_index()));
   }
 
   bool has_only_labels(Index column) const {
@@ -376,7 +385,8 @@ class Reading {
     if (const Index due = columns_ ? columns_->last - columns_->first + 1 : cols; std::ssize(row) != due)
       refuse(*file_, "has {} numbers on line {}, where {} are due; write 0 in an empty cell", row.size(),
              line_, due);
-    for (std::size_t k = 0; k < leading_.size() && k < row.size(); ++k) leading_[k].add(row[k]);
+    for (std::size_t k = 0; k < leading_.size() && k < row.size(); ++k)
+      leading_[k].add(row[k]), nodal_[k].add(row[k]);
     last_ = row[0].real;
     if (rows == 2) second_ = last_;
     if (rows == 1) first_row_ = row, counts_.assign(row.size(), true), is_whole_ = counts_;
@@ -421,6 +431,7 @@ class Reading {
   NumberLengths lengths_;
   bool ends_in_a_number_ = false;
   std::array<Numbering, 16> leading_;
+  std::array<NodalValues, 16> nodal_;
   std::vector<CellValue> first_row_;
   double second_ = 0, last_ = 0;                        // in the first column
   std::vector<bool> counts_, is_whole_, heads_labels_;  // for each column

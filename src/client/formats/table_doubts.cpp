@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace farsolve::client {
 namespace {
@@ -26,17 +27,48 @@ bool is_a_number_of_its_own(std::string_view cell) {
   return !is_padded && is_number(cell);
 }
 
-// Whether it has one of `words`, and no others but `fillers`.
-bool is_made_of(std::string_view heading, std::span<const std::string_view> words,
+// In small letters. "nodePosX_1" has node, pos, x and 1.
+std::vector<std::string> words_of(std::string_view heading) {
+  const auto is_between = [](char c) { return std::string_view(" _.:#-/()[]").find(c) != std::string::npos; };
+  const auto is_capital = [](char c) { return 'A' <= c && c <= 'Z'; };
+  std::vector<std::string> words;
+  for (char before = ' '; const char c : heading) {
+    if (!is_between(c)) {
+      if (is_between(before) || is_digit(c) != is_digit(before) || (is_capital(c) && before >= 'a'))
+        words.emplace_back();
+      words.back() += is_capital(c) ? char(c - 'A' + 'a') : c;
+    }
+    before = c;
+  }
+  return words;
+}
+
+// Whether it has one that is telling, and no others but `fillers`.
+template <class Test>
+bool is_made_of(const std::vector<std::string>& heading, const Test& is_telling,
                 std::span<const std::string_view> fillers) {
-  std::string small(heading);
-  for (char& c : small) c = char(std::tolower(static_cast<unsigned char>(c)));
-  const auto is_telling = [&](std::string_view word) { return std::ranges::count(words, word) > 0; };
   const auto is_other = [&](std::string_view word) {
     return !is_telling(word) && std::ranges::count(fillers, word) == 0;
   };
-  constexpr std::string_view kBetween = " _.#-/()[]";
-  return count_words(small, kBetween, is_telling) > 0 && count_words(small, kBetween, is_other) == 0;
+  return std::ranges::any_of(heading, is_telling) && std::ranges::none_of(heading, is_other);
+}
+
+bool is_axis(char c) { return c == 'x' || c == 'y' || c == 'z'; }
+
+// With or without its axis, as in "xcoord" and "posy".
+bool names_a_place(std::string_view word) {
+  constexpr std::string_view kPlaces[] = {
+      "coor",       "coord",       "coords",   "coordinate", "coordinates", "crd",      "koord",
+      "koordinate", "koordinaten", "pos",      "position",   "positions",   "loc",      "location",
+      "points",     "centroid",    "xyz",      "easting",    "northing",    "latitude", "longitude",
+      "depth",      "elevation",   "chainage", "distance",   "radius",      "abscissa"};
+  // These may be load cases, unless they have an axis.
+  constexpr std::string_view kBesideAnAxis[] = {"", "node", "point", "center", "centre", "vertex", "grid"};
+  const auto is_rest = [&](std::string_view rest) {
+    return std::ranges::count(kPlaces, rest) + std::ranges::count(kBesideAnAxis, rest) > 0;
+  };
+  return std::ranges::count(kPlaces, word) > 0 || (is_axis(word.front()) && is_rest(word.substr(1))) ||
+         (is_axis(word.back()) && is_rest(word.substr(0, word.size() - 1)));
 }
 
 }  // namespace
@@ -88,16 +120,41 @@ bool Numbering::is_possible() const {
   return is_whole_ && is_regular_ && run_ == first_run_ && seen_.size() >= 3;
 }
 
+void NodalValues::add(const CellValue& value) {
+  if (run_ == 0 || value.real != last_) {
+    if (run_ > 0) ++runs_, fewest_ = std::min(fewest_, run_), step_ = std::gcd(step_, run_);
+    run_ = 0;
+  }
+  ++run_, last_ = value.real;
+}
+
+bool NodalValues::are_possible() const {
+  constexpr Index kFewestNodes = 8, kMostUnknowns = 6;
+  return runs_ >= kFewestNodes && fewest_ <= kMostUnknowns && std::gcd(step_, run_) > 1;
+}
+
 bool is_heading_of_labels(std::string_view cell) {
-  constexpr std::string_view kWords[] = {"node", "nodes", "nodeid", "dof", "id", "index", "no", "nr", "row"};
-  constexpr std::string_view kFillers[] = {"number"};
-  return is_made_of(cell, kWords, kFillers);
+  constexpr std::string_view kWords[] = {"node", "nodes", "nodeid", "nodeno", "nid", "dof",   "id",
+                                         "ids",  "index", "idx",    "no",     "nr",  "label", "row"};
+  constexpr std::string_view kFillers[] = {"number", "num", "point", "grid", "element", "vertex", "global"};
+  const auto is_telling = [&](std::string_view word) { return std::ranges::count(kWords, word) > 0; };
+  return is_made_of(words_of(cell), is_telling, kFillers);
 }
 
 bool is_heading_of_coordinates(std::string_view cell) {
-  constexpr std::string_view kWords[] = {"x", "y", "z", "coord", "coordinate", "pos", "position", "location"};
-  constexpr std::string_view kFillers[] = {"node", "m", "cm", "mm", "in", "ft"};
-  return is_made_of(cell, kWords, kFillers);
+  constexpr std::string_view kFillers[] = {"node", "nodal",  "point", "center", "centre", "vertex", "grid",
+                                           "cell", "global", "m",     "cm",     "mm",     "km",     "in",
+                                           "ft",   "0",      "1",     "2",      "3"};
+  return is_made_of(words_of(cell), names_a_place, kFillers);
+}
+
+bool are_numbered_cases(std::span<const std::string_view> headings) {
+  const auto stem = [](std::string_view cell) {
+    return cell.substr(0, cell.find_last_not_of("0123456789") + 1);
+  };
+  return std::ranges::all_of(headings, [&](std::string_view cell) {
+    return cell.empty() || (stem(cell) != cell && stem(cell) == stem(headings.back()));
+  });
 }
 
 bool is_label_of_a_total(std::string_view cell) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <span>
 #include <string_view>
 #include <unordered_set>
@@ -48,10 +49,25 @@ class Numbering {
   std::unordered_set<double> seen_;
 };
 
+// Whether some values may belong to nodes, as coordinates do: each stands on a line for each of a node's
+// unknowns. Loads differ from one direction to the next.
+class NodalValues {
+ public:
+  void add(const CellValue& value);
+  bool are_possible() const;
+  bool differ_within_a_node() const { return step_ == 1; }
+
+ private:
+  double last_ = 0;
+  Index run_ = 0, runs_ = 0, fewest_ = std::numeric_limits<Index>::max(), step_ = 0;  // of equal values
+};
+
 // Such as "node", "Node ID" and "dof".
 bool is_heading_of_labels(std::string_view cell);
-// Such as "x", "Z [m]" and "position".
+// Such as "x", "Z [m]", "xcoord" and "Points:0".
 bool is_heading_of_coordinates(std::string_view cell);
+// Such as "position 1" and "position 2", with no other column that could be the load.
+bool are_numbered_cases(std::span<const std::string_view> headings);
 bool is_label_of_a_total(std::string_view cell);
 
 // Whether a line that has words may be a row of `cols` numbers all the same, with a label or a mistake.

@@ -77,8 +77,10 @@ class Connection::State {
     return reply;
   }
 
+  bool is_open() { return socket_.lowest_layer().is_open(); }
+
   void connect() {
-    if (socket_.lowest_layer().is_open()) return;
+    if (is_open()) return;
     const std::optional<Proxy>& proxy = login_.office.proxy;
     const Address& next_hop = proxy ? proxy->address : address_;
     const auto colon = next_hop.rfind(':');
@@ -341,7 +343,8 @@ Result<Reply> Connection::exchange(const Request& request, const WaitPolicy& pol
 
 Status Connection::attempt(const WaitPolicy& policy, const std::function<void(State&)>& work) {
   try {
-    if (!state_) state_ = std::make_unique<State>(address_, login_, *line_);
+    // Nothing of a closed one may stay: its TLS session would carry the request for the next tunnel.
+    if (!state_ || !state_->is_open()) state_ = std::make_unique<State>(address_, login_, *line_);
     return state_->attempt(policy, work);
   } catch (const boost::system::system_error& problem) {  // the process is out of files, say
     return error(Code::unavailable, "{}: {}", address_, problem.code().message());

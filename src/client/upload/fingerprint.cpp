@@ -30,7 +30,7 @@ Fingerprint::Fingerprint(const std::string& job_id, MatrixParts parts) : parts_(
 }
 
 // The real and imaginary parts of a complex column count as two columns.
-const std::vector<Word>& Fingerprint::column_weights() const {
+const LineWeights& Fingerprint::column_weights() const {
   std::call_once(has_weights_, [&] {
     column_weights_.resize(parts_.n * numbers_per_entry(parts_.dtype));
     for (Index j = 0; Word & s : column_weights_) s = weight(column_key_, j++);
@@ -39,7 +39,7 @@ const std::vector<Word>& Fingerprint::column_weights() const {
 }
 
 void Fingerprint::add_terms(Sum& sum, Index first, std::span<const double> numbers) const {
-  const std::vector<Word>& s = column_weights();
+  const LineWeights& s = column_weights();
   for (Index at = first * numbers_per_entry(parts_.dtype), count; !numbers.empty(); at += count) {
     const Index place = at % std::ssize(s);
     count = std::min(std::ssize(numbers), std::ssize(s) - place);
@@ -48,27 +48,17 @@ void Fingerprint::add_terms(Sum& sum, Index first, std::span<const double> numbe
   }
 }
 
-const std::vector<Word>& Fingerprint::row_weights() const {
-  std::call_once(has_row_weights_, [&] {
-    row_weights_.resize(parts_.n);
-    for (Index i = 0; Word & r : row_weights_) r = weight(row_key_, i++);
-  });
-  return row_weights_;
+LineWeights Fingerprint::weights_of(std::span<const Index> cols) const {
+  const Index width = numbers_per_entry(parts_.dtype);
+  LineWeights weights(cols.size() * width);
+  for (Word* next = weights.data(); const Index j : cols) {
+    for (Index part = 0; part < width; ++part) *next++ = weight(column_key_, j * width + part);
+  }
+  return weights;
 }
 
-void Fingerprint::add_column(Sum& sum, Index col, Index first_row, std::span<const double> numbers) const {
-  const Index length = std::ssize(numbers) / numbers_per_entry(parts_.dtype);
-  const auto r = std::span(row_weights()).subspan(first_row, length);
-  if (parts_.dtype != pb::COMPLEX128)
-    return add_line(sum, weight(column_key_, col), r.data(), numbers.data(), length);
-  std::array<double, 1024> one_part;
-  for (Index first = 0; first < length; first += std::ssize(one_part)) {
-    const Index count = std::min(std::ssize(one_part), length - first);
-    for (const Index part : {0, 1}) {
-      for (Index k = 0; k < count; ++k) one_part[k] = numbers[2 * (first + k) + part];
-      add_line(sum, weight(column_key_, 2 * col + part), &r[first], one_part.data(), count);
-    }
-  }
+void Fingerprint::add_row(Sum& sum, Index row, const LineWeights& of_cols, const double* numbers) const {
+  add_line(sum, weight(row_key_, row), of_cols.data(), numbers, std::ssize(of_cols));
 }
 
 Fingerprint::Sum Fingerprint::sum_of(const MatrixPiece& piece, std::span<const double> numbers) const {

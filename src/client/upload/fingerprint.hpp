@@ -29,21 +29,21 @@ class Fingerprint {
   Sum sum_of(const MatrixPiece& piece, std::span<const double> numbers) const;
   // Adds to `sum` the terms of consecutive numbers of A, from entry `first` on, row after row.
   void add_terms(Sum& sum, Index first, std::span<const double> numbers) const;
-  // The same for consecutive entries of one column.
-  void add_column(Sum& sum, Index col, Index first_row, std::span<const double> numbers) const;
+  // The same for a row's entries in any columns.
+  LineWeights weights_of(std::span<const Index> cols) const;
+  void add_row(Sum& sum, Index row, const LineWeights& of_cols, const double* numbers) const;
   void add(const Sum& terms);
   // A SHA-256 of F and the shape.
   std::string hex() const;
 
  private:
-  const std::vector<std::uint64_t>& column_weights() const;
-  const std::vector<std::uint64_t>& row_weights() const;
+  const LineWeights& column_weights() const;
 
   MatrixParts parts_;
   std::uint64_t row_key_ = 0, column_key_ = 0;
   // Made when first needed, since a shape that is about to be refused may be of any size.
-  mutable std::once_flag has_weights_, has_row_weights_;
-  mutable std::vector<std::uint64_t> column_weights_, row_weights_;
+  mutable std::once_flag has_weights_;
+  mutable LineWeights column_weights_;
   Sum sum_ = {};
 };
 

@@ -38,7 +38,8 @@ std::optional<codec::Ordering> FormChooser::choose(const codec::Entries& strip,
   return ordering;
 }
 
-// The line is measured while the order is sought, which is given up if no coding could keep up with it.
+// The line is measured while the order is sought, which is given up as soon as no coding could keep up with
+// it.
 std::optional<codec::Ordering> FormChooser::order_if_sooner(const codec::Entries& tried,
                                                             const Search& search) {
   if (coding_ == Coding::coded) return search(on_all_cores);
@@ -56,10 +57,14 @@ std::optional<codec::Ordering> FormChooser::order_if_sooner(const codec::Entries
     if (probe_) std::call_once(is_measured, [&] { line_bytes_per_s = probe_->bytes_per_s(); });
     return is_raw_sooner(at, line_bytes_per_s, trial);
   };
+  const auto is_outrun = [&] {
+    if (!probe_) return false;
+    return is_raw_sooner(at, probe_->least_bytes_per_s(), kBestTrial) ||
+           (probe_->is_over() && loses(kBestTrial));
+  };
   struct Outrun {};
   const codec::Threads unless_outrun = [&](Index count, const std::function<void(Index)>& body) {
-    on_all_cores(
-        count, [&](Index k) { probe_ && probe_->is_over() && loses(kBestTrial) ? throw Outrun() : body(k); });
+    on_all_cores(count, [&](Index k) { is_outrun() ? throw Outrun() : body(k); });
   };
   try {
     codec::Ordering ordering = search(unless_outrun);
@@ -67,6 +72,7 @@ std::optional<codec::Ordering> FormChooser::order_if_sooner(const codec::Entries
     cheapest_ = trial.cheapest();
     if (trial.is_worth_coding() && !loses(trial)) return ordering;
   } catch (const Outrun&) {
+    probe_->stop();
   }
   return std::nullopt;
 }

@@ -16,11 +16,12 @@ struct Part {
   Index first_row = 0;  // of the whole array, at which `source` begins
   Index first = 0;      // entry of the whole array
   Index count = 0;
-  bool is_piece = false;        // it is only some of that part's rows
-  std::string sha256 = {};      // once it has been read. Of a slab, its sum
-  Fingerprint::Sum terms = {};  // likewise, if it is of an A that has only this sender
-  const char* side = nullptr;   // of a patch: R or C
-  std::string waypoints = {};   // of its digest, until it is sent
+  bool is_piece = false;            // it is only some of that part's rows
+  std::string sha256 = {};          // once it has been read. Of a slab, its sum
+  Fingerprint::Sum terms = {};      // likewise, if it is of an A that has only this sender
+  const char* side = nullptr;       // of a patch: R or C
+  std::string waypoints = {};       // of its digest, until it is sent
+  std::string sha256_of_slab = {};  // of its bytes
 
   const char* array_name() const { return side ? side : kind == "rhs" ? "b" : "A"; }
   Bytes size() const { return count * entry_bytes(dtype); }

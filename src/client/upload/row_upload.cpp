@@ -157,10 +157,11 @@ class RowSender {
 
   // In the order of the rows, which may come in no other.
   void send_parts_and_strips() {
-    std::ranges::move(std::exchange(coded_parts_, {}), std::back_inserter(parts_));
+    std::ranges::move(std::exchange(set_aside_, {}), std::back_inserter(parts_));
     std::ranges::sort(parts_, {}, &Part::index);
     const Bytes memory = upload_memory(std::ssize(parts_) * uploader_.cut().size(0));
-    const std::vector<Index> strips = whole_strips();
+    if (upload_.resumes) set_aside([&](const Part& part) { return uploader_.holds_any(part.index); });
+    std::vector<Index> strips = whole_strips();
     Bytes total = 0, done = 0;
     for (const Part& part : parts_) total += part.size();
     strips_.emplace(cluster_, upload_.id, shape_, upload_.coding, observer_.on_waiting,
@@ -180,13 +181,33 @@ class RowSender {
     const Share all(*upload_.rows);
     if (strips_->settle(strips[0], read_first, upload_.rows->has_cheap_rows() ? &all : nullptr,
                         always_asks())) {
-      const auto coded = std::ranges::stable_partition(
-          parts_, [&](const Part& part) { return !std::ranges::binary_search(strips, strip_of(part)); });
-      coded_parts_.assign(coded.begin(), coded.end());
-      parts_.erase(coded.begin(), coded.end());
-      strips_->slabs().send(rows_, upload_.first_row, strips);
+      set_aside([&](const Part& part) { return std::ranges::binary_search(strips, strip_of(part)); });
+      if (upload_.resumes) total -= drop_stored(strips);
+      if (!strips.empty()) strips_->slabs().send(rows_, upload_.first_row, strips);
     }
     uploader_.send(std::span(parts_).subspan(head), memory, nullptr, done);
+  }
+
+  // Until the next try.
+  void set_aside(const std::function<bool(const Part&)>& is_to_go) {
+    const auto gone = std::ranges::stable_partition(parts_, std::not_fn(is_to_go));
+    set_aside_.insert(set_aside_.end(), gone.begin(), gone.end());
+    parts_.erase(gone.begin(), gone.end());
+  }
+
+  // Returns their raw size.
+  Bytes drop_stored(std::vector<Index>& strips) {
+    const MatrixParts cut = uploader_.cut();
+    std::vector<bool> is_stored(cut.count());
+    strips_->mark_stored(is_stored);
+    Bytes dropped = 0;
+    std::erase_if(strips, [&](Index strip) {
+      const auto [first, end] = rows_of_strip(cut, strip);
+      const bool is_there = is_stored[first / cut.rows_per_part()];
+      if (is_there) dropped += (end - first) * cut.row_size();
+      return is_there;
+    });
+    return dropped;
   }
 
   Index strip_of(const Part& part) const { return part.first / rows_.cols() / strip_height_; }
@@ -204,7 +225,8 @@ class RowSender {
   }
 
   bool always_asks() const {
-    return upload_.only_missing || kMostSharesThatAsk * std::ssize(parts_) >= uploader_.cut().count();
+    return upload_.only_missing || upload_.resumes ||
+           kMostSharesThatAsk * std::ssize(parts_) >= uploader_.cut().count();
   }
 
   void learn_what_is_stored(bool again) {
@@ -222,9 +244,9 @@ class RowSender {
   const Index strip_height_ = codec::rows_in_strip_of_parts(rows_.cols(), rows_.dtype());
   const Json shape_;
   Uploader uploader_;
-  std::vector<Part> parts_, coded_parts_;  // the second go in strips
-  std::optional<StripUpload> strips_;      // of the latest try
-  Index prompt_replies_ = 0;               // in a row
+  std::vector<Part> parts_, set_aside_;  // the second go in strips, or are there
+  std::optional<StripUpload> strips_;    // of the latest try
+  Index prompt_replies_ = 0;             // in a row
 };
 
 }  // namespace
@@ -251,6 +273,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
   if (end_row > n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, n);
   if (const Status run = check_run_of_share(upload.id, upload.run, bool(upload.stay)); !run)
     return run.error();
+  require(!upload.resumes || !upload.stay, "a sender that stays answers for all its parts");
   const auto since_other_senders_rows_are_at_stake = cluster.ride_out_outages();
   const auto counts = capture([&] {
     RowSender sender(cluster, upload, observer);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <map>
+#include <numeric>
 
 #include "client/rows/array_view.hpp"
 #include "client/rows/files.hpp"
@@ -16,6 +17,7 @@ namespace {
 constexpr Bytes kReadInOneTask = 2 * kMiB, kAskedAtOnce = 16 * kMiB;
 constexpr Index kExaminedAtOnce = 8192;  // entries, which stay in the cache meanwhile
 constexpr Index kMostThreads = 64;
+constexpr Index kShareThatComesLast = 10;      // one strip in so many
 constexpr Bytes kMemoryOfAThread = 32 * kMiB;  // an encoder, a tile and a line
 
 Index thread_count() { return std::min(core_count(), kMostThreads); }
@@ -24,6 +26,16 @@ Index largest_cluster(const codec::Order& order) {
   Index largest = 0;
   for (Index k = 0; k < order.clusters(); ++k) largest = std::max(largest, std::ssize(order.cluster(k)));
   return largest;
+}
+
+// A strip goes to one worker, who takes it far more slowly than it is made. So the smallest come last.
+std::vector<Index> in_turn(const codec::Order& order, bool are_strips) {
+  std::vector<Index> clusters(order.clusters());
+  std::iota(clusters.begin(), clusters.end(), 0);
+  if (!are_strips) return clusters;
+  std::ranges::stable_sort(clusters, std::greater(), [&](Index k) { return order.cluster(k).size(); });
+  std::sort(clusters.begin(), clusters.end() - order.clusters() / kShareThatComesLast);
+  return clusters;
 }
 
 }  // namespace
@@ -51,7 +63,7 @@ class SlabMaker::Pipeline {
     for (Index band = 0; band < cut_.bands(); ++band) band_of_.resize(cut_.first_cluster(band + 1), band);
     for (Index slab = 0; slab < cut_.slabs(); ++slab)
       is_due_.push_back(pass.to_code[slab] || !maker.sums_[slab]);
-    for (Index cluster = 0; cluster < along_.clusters(); ++cluster) plan(cluster);
+    for (const Index cluster : in_turn(along_, !by_columns_)) plan(cluster);
     if (!steps_.empty()) steps_.back().end_task += std::exchange(steps_.back().put_off, 0);
   }
 
@@ -80,12 +92,13 @@ class SlabMaker::Pipeline {
     Index reads, put_off, end_task;
     Index reads_left = reads, tiles_left = std::ssize(tiles);
     bool has_room = false, is_read = false;
-    Share share = {};
+    codec::Terms terms = {};
   };
   struct Draft {
     std::vector<std::string> tiles;
     Index tiles_done = 0;
     codec::Sum sum;
+    Fingerprint::Sum of_fingerprint = {};
   };
   struct Bench {
     codec::Encoder encoder;
@@ -139,16 +152,16 @@ class SlabMaker::Pipeline {
                 end = (task + 1) * std::ssize(lines) / step.reads;
     const Index together = source_.likes_many_rows() ? end - first : 1;
     const std::span<double> numbers(bench.line.reserve(together * width), together * width);
-    Share share;
+    codec::Terms terms;
     for (Index i = first; i < end; ++i) {
       if (together == 1) source_.read(lines[i] - first_line_, numbers);
       if (together > 1 && i == first) read_each(lines.subspan(first, together), numbers);
       const std::span<double> line = numbers.subspan((i - first) % together * width, width);
-      examine(lines[i], line, share);
+      examine(lines[i], line, terms);
       strip_of(number).put_row(i, line);
     }
-    if ((std::lock_guard(mutex_), step.share.add(share), --step.reads_left) > 0) return;
-    maker_.of_clusters_[step.cluster] = step.share;
+    if ((std::lock_guard(mutex_), step.terms += terms, --step.reads_left) > 0) return;
+    maker_.of_clusters_[step.cluster] = step.terms;
     if (watch_ && &step == &steps_.back()) {
       await([&] { return number == 0 || steps_[number - 1].is_read; });
       watch_->confirm();
@@ -162,18 +175,13 @@ class SlabMaker::Pipeline {
     source_.read_each(rows, numbers);
   }
 
-  void examine(Index line, std::span<double> numbers, Share& share) const {
+  void examine(Index line, std::span<double> numbers, codec::Terms& terms) const {
     const Index parts = numbers_per_entry(cut_.dtype());
     for (Index first = 0, count; first < cut_.n(); first += count) {
       count = std::min(kExaminedAtOnce, cut_.n() - first);
       const std::span<double> some = numbers.subspan(first * parts, count * parts);
-      if (by_columns_) {
-        share.terms += maker_.identity_.of_column(line, first, some);
-        maker_.fingerprint_.add_column(share.of_fingerprint, line, first, some);
-      } else {
-        share.terms += maker_.identity_.of_row(line, first, some);
-        maker_.fingerprint_.add_terms(share.of_fingerprint, line * cut_.n() + first, some);
-      }
+      terms += by_columns_ ? maker_.identity_.of_column(line, first, some)
+                           : maker_.identity_.of_row(line, first, some);
       refuse_unless_finite(line, first, {some.data(), cut_.dtype(), 1, count, count, 1});
     }
   }
@@ -192,8 +200,12 @@ class SlabMaker::Pipeline {
     const Index other = step.tiles[task], slab = slab_with(step.cluster, other);
     const Index strip = by_columns_ ? other : step.cluster, cluster = by_columns_ ? step.cluster : other;
     const codec::ConstTile held = strip_of(number).tile(other), tile = by_columns_ ? turn(held, bench) : held;
-    const codec::Sum sum =
-        codec::sum_of(maker_.identity_, cut_.rows().cluster(strip), cut_.cols().cluster(cluster), tile);
+    const std::span<const Index> rows = cut_.rows().cluster(strip), cols = cut_.cols().cluster(cluster);
+    const LineWeights weights = maker_.fingerprint_.weights_of(cols);
+    Fingerprint::Sum of_fingerprint = {};
+    const codec::Sum sum = codec::sum_of(maker_.identity_, rows, cols, tile, [&](Index i) {
+      maker_.fingerprint_.add_row(of_fingerprint, rows[i], weights, tile[i]);
+    });
     std::string bytes(pass_.to_code[slab] ? bench.encoder.encode(tile, pass_.effort(slab)) : "");
 
     const Index band = cut_.band_of(slab), first = cut_.first_cluster(band);
@@ -203,6 +215,7 @@ class SlabMaker::Pipeline {
       Draft& draft = drafts_[slab];
       draft.tiles.resize(cut_.first_cluster(band + 1) - first);
       draft.tiles[cluster - first] = std::move(bytes), draft.sum += sum;
+      add_sum(draft.of_fingerprint, of_fingerprint);
       if (++draft.tiles_done == std::ssize(draft.tiles)) whole = std::move(drafts_.extract(slab).mapped());
       if (--step.tiles_left == 0) changed_.notify_all();
     }
@@ -225,7 +238,8 @@ class SlabMaker::Pipeline {
   }
 
   // A strip that is not what its rows summed to before they were reordered never gets its last slab.
-  void note_sum(Index slab, const codec::Sum& sum) {
+  void note_sums(Index slab, const Draft& draft) {
+    const codec::Sum& sum = draft.sum;
     const std::lock_guard lock(mutex_);
     std::optional<codec::Sum>& known = maker_.sums_[slab];
     if (known && *known != sum) refuse_as_changed("A");
@@ -235,14 +249,13 @@ class SlabMaker::Pipeline {
     for (Index other = cut_.slab_at(strip, 0); other < cut_.slab_at(strip + 1, 0); ++other) {
       if (other != slab && maker_.sums_[other]) of_strip += *maker_.sums_[other], ++others;
     }
-    if (!by_columns_ && others + 1 == cut_.bands() &&
-        of_strip != codec::Sum(maker_.of_clusters_[strip].terms))
+    if (!by_columns_ && others + 1 == cut_.bands() && of_strip != codec::Sum(maker_.of_clusters_[strip]))
       refuse_as_changed("A");
-    if (!known) known = sum;
+    if (!known) known = sum, maker_.of_fingerprint_[slab] = draft.of_fingerprint;
   }
 
   void give_out(Index slab, Draft& draft) {
-    note_sum(slab, draft.sum);
+    note_sums(slab, draft);
     Buffer bytes = pass_.to_code[slab] ? codec::join_slab(draft.tiles) : Buffer();
     draft = {};
     pass_.on_slab(slab, std::move(bytes));
@@ -291,7 +304,8 @@ SlabMaker::SlabMaker(codec::Cut cut, const std::string& job_id, bool by_columns)
       identity_(codec::identity_of(cut_)),
       fingerprint_(job_id, {cut_.n(), cut_.dtype()}),
       of_clusters_((by_columns ? cut_.cols() : cut_.rows()).clusters()),
-      sums_(cut_.slabs()) {}
+      sums_(cut_.slabs()),
+      of_fingerprint_(cut_.slabs()) {}
 
 void SlabMaker::run(const RowSource& lines, const Pass& pass, Index first_line) {
   require(std::ssize(pass.to_code) == cut_.slabs(), "the pass tells of every slab");
@@ -313,13 +327,13 @@ bool SlabMaker::knows_all_sums() const {
 
 codec::Sum SlabMaker::sum_of_lines() const {
   codec::Terms all;
-  for (const Share& share : of_clusters_) all += share.terms;
+  for (const codec::Terms& terms : of_clusters_) all += terms;
   return codec::Sum(all);
 }
 
 std::string SlabMaker::fingerprint() const {
   Fingerprint all(job_id_, {cut_.n(), cut_.dtype()});
-  for (const Share& share : of_clusters_) all.add(share.of_fingerprint);
+  for (const Fingerprint::Sum& share : of_fingerprint_) all.add(share);
   return all.hex();
 }
 

@@ -14,7 +14,7 @@ namespace farsolve::client {
 // Makes the slabs of a matrix on all cores, from one reading of each line (journal/3710):
 //
 //   read a line → check that it is finite, add it to the sums, deal it to its cluster's tiles
-//   a tile → its own sum, and its bytes → a slab, once it has all its tiles
+//   a tile → its own sums, and its bytes → a slab, once it has all its tiles
 //
 // The sums of the lines are taken before any reordering, and those of the slabs after it. They must agree.
 class SlabMaker {
@@ -52,20 +52,15 @@ class SlabMaker {
 
  private:
   class Pipeline;
-  struct Share {
-    codec::Terms terms;
-    Fingerprint::Sum of_fingerprint = {};
-
-    void add(const Share& more) { terms += more.terms, add_sum(of_fingerprint, more.of_fingerprint); }
-  };
 
   const codec::Cut cut_;
   const bool by_columns_;
   const std::string job_id_;
   const codec::Identity identity_;
   const Fingerprint fingerprint_;
-  std::vector<Share> of_clusters_;  // of lines
+  std::vector<codec::Terms> of_clusters_;  // of lines
   std::vector<std::optional<codec::Sum>> sums_;
+  std::vector<Fingerprint::Sum> of_fingerprint_;  // each slab's share, known with its sum
   std::deque<codec::Strip> strips_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "client/rows/viewed_rows.hpp"
 #include "client/upload/send_queue.hpp"
+#include "client/upload/shared_digests.hpp"
 #include "codec/strips/choice.hpp"
 #include "core/probe.hpp"
 
@@ -69,10 +70,11 @@ class SlabSender::Outbox {
     if (bytes.empty()) return;  // the next pass codes it
     const std::lock_guard lock(adding_);
     queue_.await_room(bytes.size());
+    const SharedDigests::Ticket ticket = digests_.add(bytes);
     const State before = states_[slab].exchange(State::on_its_way);
     try {
       queue_.add_in_lane(uploader.home_number(cut_.strip_of(slab)), bytes.size(),
-                         [=, this] { send(part, bytes, before == State::refused); });
+                         [=, this] { send(part, ticket, before == State::refused); });
     } catch (...) {
       states_[slab] = before;
       throw;
@@ -80,7 +82,10 @@ class SlabSender::Outbox {
   }
 
   // A worker checks what it decodes. So an encoder's mistake costs only a second try, without coding.
-  void send(const Part& part, const Buffer& bytes, bool is_second_try) {
+  void send(Part part, const SharedDigests::Ticket& ticket, bool is_second_try) {
+    const Buffer& bytes = ticket->bytes;
+    DigestAndWaypoints hashed = digests_.digest_of(ticket);
+    part.sha256_of_slab = to_hex(hashed.digest), part.waypoints = std::move(hashed.waypoints);
     const Status sent = capture([&] { sender_.uploader_.send(part, {bytes}); });
     if (sent) return note_done(part.index, bytes.size());
     const bool is_refusal = sent.error().code == Code::corrupt || sent.error().code == Code::invalid;
@@ -102,6 +107,7 @@ class SlabSender::Outbox {
   const OnDone on_done_;
   std::vector<std::atomic<State>> states_;
   std::atomic<Index> refused_ = 0;
+  SharedDigests digests_;
   std::mutex adding_, counting_;
   // Last, since their threads use all the rest. The second codes one strip, and keeps it if that fails.
   SendQueue queue_, strips_{1};

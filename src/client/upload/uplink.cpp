@@ -13,6 +13,7 @@ constexpr Index kStreams = 16;
 constexpr Bytes kFirstPiece = 32 * kKiB, kLargestPiece = 4 * kMiB;
 // A piece grows while so many fit into the probe's time. So little is left on a slow line when that ends.
 constexpr double kPiecesOfAStream = 6;
+constexpr Seconds kLongerThanABurst{0.1};
 
 Instant clock_now() { return std::chrono::steady_clock::now(); }
 
@@ -80,18 +81,28 @@ double UplinkProbe::bytes_per_s() {
   std::unique_lock lock(mutex_);
   ended_.wait_until(lock, began_ + duration_, [&] { return running_ == 0; });
   if (pieces_.empty()) return 0;
-  const Instant end = std::min(began_ + duration_, pieces_.back().until), middle = end - (end - began_) / 2;
+  const Instant end = std::min(began_ + duration_, pieces_.back().until);
+  return rate_between(end - (end - began_) / 2, end);
+}
+
+double UplinkProbe::least_bytes_per_s() const {
+  const std::lock_guard lock(mutex_);
+  const Instant now = clock_now();
+  return now - began_ < kLongerThanABurst ? 0 : rate_between(began_, now);
+}
+
+double UplinkProbe::rate_between(Instant since, Instant until) const {
   double least = std::numeric_limits<double>::infinity();
   for (const std::string& site : sites_) {
     double carried = 0;
     for (const Piece& piece : pieces_) {
-      const Seconds within = std::min(piece.until, end) - std::max(piece.since, middle);
+      const Seconds within = std::min(piece.until, until) - std::max(piece.since, since);
       if (piece.site == site && within > Seconds(0))
         carried += double(piece.size) * (within / (piece.until - piece.since));
     }
     least = std::min(least, carried);
   }
-  return least * double(sites_.size()) / (end - middle).count();
+  return least * double(sites_.size()) / (until - since).count();
 }
 
 // A site may have finished a short probe before its second half.

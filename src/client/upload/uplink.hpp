@@ -18,7 +18,12 @@ class UplinkProbe {
   UplinkProbe(Failover& cluster, const std::vector<Json>& workers, Seconds duration, Bytes enough);
 
   bool is_over() const;
-  // Waits until it is. A matrix is spread evenly, so every site counts as the slowest, which may be zero.
+  // What it has surely carried since it began, counted as below. Zero for its first moments.
+  double least_bytes_per_s() const;
+  // It begins no more requests.
+  void stop() { left_ = 0; }
+  // Waits until it is over. A matrix is spread evenly, so every site counts as the slowest, which may be
+  // zero.
   double bytes_per_s();
   // The same, once the requests that are under way have ended too, however slow the line is.
   double final_bytes_per_s();
@@ -31,6 +36,7 @@ class UplinkProbe {
   };
 
   void stream_to(const Endpoint& worker);
+  double rate_between(Instant since, Instant until) const;
 
   Failover& cluster_;
   const Seconds duration_;

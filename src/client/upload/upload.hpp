@@ -99,6 +99,8 @@ struct RowUpload {
   std::string run = {};     // which must have been issued, unless the sender stays
   std::string origin = {};  // see Submission
   Coding coding = Coding::automatic;  // a sender that stays sends raw parts
+  // The caller's word that the run holds only rows of this matrix, so that those need not be read.
+  bool resumes = false;
 };
 
 // A new one at each call, for all senders of one matrix and their commit.

@@ -287,9 +287,9 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
   if (part.kind == "patch") home = home_of(part.index + Index(checksum(id_) % kMaxOrder));
   Request request{.method = "PUT", .content_type = kNumbers, .lent_size = body.bytes.size()};
   const std::string digests =
-      is_slab ? fmt::format("{}&cut={}&sum={}", to_hex(sha256(body.bytes.view())), cut_sha256(), part.sha256)
-              : part.sha256 + body.query() +
-                    (part.waypoints.empty() ? "" : "&waypoints=" + to_hex(part.waypoints));
+      (is_slab ? fmt::format("{}&cut={}&sum={}", part.sha256_of_slab, cut_sha256(), part.sha256)
+               : part.sha256 + body.query()) +
+      (part.waypoints.empty() ? "" : "&waypoints=" + to_hex(part.waypoints));
   request.target_at = [&](const std::string& keeper) {
     const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
                         : part.kind == "patch"

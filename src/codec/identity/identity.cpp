@@ -18,9 +18,9 @@ FARSOLVE_VECTORIZED void separate_parts(const double* __restrict entries, Index 
   for (Index k = 0; k < count; ++k) real[k] = entries[2 * k], imaginary[k] = entries[2 * k + 1];
 }
 
-std::uint64_t weight_of(const std::vector<std::uint64_t>& all, Index k) {
-  require(k >= 0 && k < std::ssize(all), "the block lies within the matrix");
-  return all[k];
+std::array<std::uint64_t, 2> weights_at(const std::array<LineWeights, 2>& all, Index k) {
+  require(k >= 0 && k < std::ssize(all[0]), "the block lies within the matrix");
+  return {all[0][k], all[1][k]};
 }
 
 }  // namespace
@@ -57,13 +57,13 @@ Identity::Identity(std::string_view key, Index rows, Index cols, Dtype dtype)
 }
 
 Terms Identity::of_rows(std::span<const Index> rows, std::span<const Index> cols,
-                        std::span<const double> block) const {
-  return of_block(of_rows_, rows, of_cols_, cols, block);
+                        std::span<const double> block, const AfterLine& after_row) const {
+  return of_block(of_rows_, rows, of_cols_, cols, block, after_row);
 }
 
 Terms Identity::of_columns(std::span<const Index> rows, std::span<const Index> cols,
                            std::span<const double> block) const {
-  return of_block(of_cols_, cols, of_rows_, rows, block);
+  return of_block(of_cols_, cols, of_rows_, rows, block, nullptr);
 }
 
 Terms Identity::of_row(Index row, Index first_col, std::span<const double> numbers) const {
@@ -75,19 +75,25 @@ Terms Identity::of_column(Index col, Index first_row, std::span<const double> nu
 }
 
 Terms Identity::of_block(const Weights& of_lines, std::span<const Index> lines, const Weights& of_places,
-                         std::span<const Index> places, std::span<const double> block) const {
+                         std::span<const Index> places, std::span<const double> block,
+                         const AfterLine& after_line) const {
   const Index parts = numbers_per_entry(dtype_), length = std::ssize(places);
   require(std::ssize(block) == std::ssize(lines) * length * parts, "the block has those rows and columns");
   Terms terms;
-  std::array<std::array<std::uint64_t, kPlacesAtOnce>, 2> weights;
+  std::vector<TwoWeights> outers;  // all first, so that no line waits for its own
+  outers.reserve(lines.size());
+  for (const Index line : lines) outers.push_back(weights_at(of_lines, line));
+  alignas(64) std::array<std::array<std::uint64_t, kPlacesAtOnce>, 2> weights;
   for (Index first = 0; first < length; first += kPlacesAtOnce) {
     const Index count = std::min(kPlacesAtOnce, length - first);
     for (Index k = 0; k < count; ++k) {
-      for (const int draw : {0, 1}) weights[draw][k] = weight_of(of_places[draw], places[first + k]);
+      const TwoWeights own = weights_at(of_places, places[first + k]);
+      weights[0][k] = own[0], weights[1][k] = own[1];
     }
     for (Index k = 0; k < std::ssize(lines); ++k) {
-      add_run(terms, of_lines, lines[k], {weights[0].data(), weights[1].data()},
-              &block[(k * length + first) * parts], count);
+      add_run(terms, outers[k], {weights[0].data(), weights[1].data()}, &block[(k * length + first) * parts],
+              count);
+      if (after_line && first + count == length) after_line(k);
     }
   }
   return terms;
@@ -100,22 +106,21 @@ Terms Identity::of_line(const Weights& of_lines, Index line, const Weights& of_p
           "the entries lie within the line");
   Terms terms;
   for (Index first = 0; first < length; first += kPlacesAtOnce) {
-    add_run(terms, of_lines, line, {&of_places[0][first_place + first], &of_places[1][first_place + first]},
-            &numbers[first * parts], std::min(kPlacesAtOnce, length - first));
+    add_run(terms, weights_at(of_lines, line),
+            {&of_places[0][first_place + first], &of_places[1][first_place + first]}, &numbers[first * parts],
+            std::min(kPlacesAtOnce, length - first));
   }
   return terms;
 }
 
 // Of up to kPlacesAtOnce entries of one line.
-void Identity::add_run(Terms& terms, const Weights& of_lines, Index line,
-                       std::array<const std::uint64_t*, 2> weights, const double* numbers,
-                       Index count) const {
+void Identity::add_run(Terms& terms, TwoWeights outers, std::array<const std::uint64_t*, 2> weights,
+                       const double* numbers, Index count) const {
   const auto add = [&](Index part, const double* run) {
-    for (const int draw : {0, 1})
-      add_line(terms.sums_[2 * part + draw], weight_of(of_lines[draw], line), weights[draw], run, count);
+    add_line(std::span(terms.sums_).subspan(2 * part).first<2>(), outers, weights, run, count);
   };
   if (dtype_ != pb::COMPLEX128) return add(0, numbers);
-  std::array<double, kPlacesAtOnce> real, imaginary;
+  alignas(64) std::array<double, kPlacesAtOnce> real, imaginary;
   separate_parts(numbers, count, real.data(), imaginary.data());
   add(0, real.data()), add(1, imaginary.data());
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -44,9 +45,12 @@ class Identity {
   // It takes 32 bytes and one SHA-256 for each row or column, so the caller bounds the shape.
   Identity(std::string_view key, Index rows, Index cols, Dtype dtype);
 
+  // Told a line's place in its block, while it is in the cache.
+  using AfterLine = std::function<void(Index)>;
+
   // Of a block that lies row after row, or column after column. Any number of threads may call them at once.
-  Terms of_rows(std::span<const Index> rows, std::span<const Index> cols,
-                std::span<const double> block) const;
+  Terms of_rows(std::span<const Index> rows, std::span<const Index> cols, std::span<const double> block,
+                const AfterLine& after_row = nullptr) const;
   Terms of_columns(std::span<const Index> rows, std::span<const Index> cols,
                    std::span<const double> block) const;
   // Of consecutive entries of one row or column.
@@ -57,13 +61,15 @@ class Identity {
   Digest digest(const Terms& all) const;
 
  private:
-  using Weights = std::array<std::vector<std::uint64_t>, 2>;  // of each draw
+  using Weights = std::array<LineWeights, 2>;  // of each draw
+  using TwoWeights = std::array<std::uint64_t, 2>;
 
   Terms of_block(const Weights& of_lines, std::span<const Index> lines, const Weights& of_places,
-                 std::span<const Index> places, std::span<const double> block) const;
+                 std::span<const Index> places, std::span<const double> block,
+                 const AfterLine& after_line) const;
   Terms of_line(const Weights& of_lines, Index line, const Weights& of_places, Index first_place,
                 std::span<const double> numbers) const;
-  void add_run(Terms& terms, const Weights& of_lines, Index line, std::array<const std::uint64_t*, 2> weights,
+  void add_run(Terms& terms, TwoWeights outers, std::array<const std::uint64_t*, 2> weights,
                const double* numbers, Index count) const;
 
   Digest seed_;

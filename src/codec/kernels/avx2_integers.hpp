@@ -31,6 +31,46 @@ FARSOLVE_TARGET void exponents(const double* p, const Small* col_scales, Small l
   }
 }
 
+FARSOLVE_INLINE Words signs_of(Words x) { return Words(_mm256_cmpgt_epi64(__m256i{}, __m256i(x))); }
+FARSOLVE_INLINE Words flip_negative(Words bits) { return bits ^ signs_of(bits) >> 1; }
+
+FARSOLVE_INLINE Words predicted_places(const PredictedRow& row, Index j) {
+  return flip_negative(load<Words>(row.numbers + j) & ~Words(widened(row.exponents + j) == 0));
+}
+
+// These two leave spare bits, and the end of a row, to the plain loops.
+FARSOLVE_INLINE PredictedRow rest_of(const PredictedRow& row, Index j) {
+  return {row.numbers + j, row.exponents + j, row.count - j, row.spare_bits, row.ahead};
+}
+
+FARSOLVE_TARGET void differences(const PredictedRow& given, const double* entries, Word* differences) {
+  const PredictedRow row = given;
+  const Index end = row.spare_bits > 0 ? 0 : row.count / 8 * 8;
+  for (Index first = 0; first < end; first += 8) {
+    __builtin_prefetch(entries + row.ahead + first, 0, 2);
+#pragma GCC unroll 2
+    for (Index j = first; j < first + 8; j += 4) {
+      const Words difference = flip_negative(load<Words>(entries + j)) - predicted_places(row, j);
+      store(differences + j, (difference + difference) ^ signs_of(difference));
+    }
+  }
+  loops::differences(rest_of(row, end), entries + end, differences + end);
+}
+
+FARSOLVE_TARGET void restore(const PredictedRow& given, const Word* differences, double* entries) {
+  const PredictedRow row = given;
+  const Index end = row.spare_bits > 0 ? 0 : row.count / 8 * 8;
+  for (Index first = 0; first < end; first += 8) {
+    __builtin_prefetch(entries + row.ahead + first, 0, 2);
+#pragma GCC unroll 2
+    for (Index j = first; j < first + 8; j += 4) {
+      const Words folded = load<Words>(differences + j);
+      store(entries + j, flip_negative(predicted_places(row, j) + (folded >> 1 ^ -(folded & 1))));
+    }
+  }
+  loops::restore(rest_of(row, end), differences + end, entries + end);
+}
+
 // There is no count of leading zeros. But each half of a word becomes a double exactly, which has an
 // exponent.
 FARSOLVE_TARGET void lengths(const Word* integers, Index padded, Small* lengths) {
@@ -59,7 +99,15 @@ FARSOLVE_TARGET void symbols(const Word* integers, const Small* lengths, const S
   }
 }
 
-// Four fields begin within 32 bytes, so a permutation fetches their first words, and another the next.
+// Running sums within each four.
+FARSOLVE_INLINE Smalls ends_of_fours(Smalls widths) {
+  const Smalls pairs = widths + Smalls(Words(widths) << 16);
+  return pairs + Smalls(Words(pairs) << 32);
+}
+FARSOLVE_INLINE bool are_short(Smalls ends) { return _mm256_movemask_epi8(__m256i(ends > kShortField)) == 0; }
+
+// Four fields mostly lie within one load. Otherwise they begin within 32 bytes, so a permutation fetches
+// their first words, and another the next.
 FARSOLVE_TARGET void get_plain(BitReader& from, const Small* symbols, const Small* widths, Index padded,
                                Word* integers) {
   const char* const bytes = from.bytes;
@@ -67,6 +115,18 @@ FARSOLVE_TARGET void get_plain(BitReader& from, const Small* symbols, const Smal
   for (Index first = 0; first < padded; first += 16) {
     alignas(32) Small tops[16];
     store(tops, loops::top_of(load<Smalls>(symbols + first)));
+    if (const Smalls own = load<Smalls>(widths + first), ends = ends_of_fours(own); are_short(ends)) {
+      alignas(32) Small starts[16];
+      store(starts, ends - own);
+#pragma GCC unroll 4
+      for (Index j = 0; j < 16; j += 4) {
+        const Words width = widened(widths + first + j),
+                    fields = (Words{} + (load<Word>(bytes + at / 8) >> at % 8)) >> widened(starts + j);
+        store(integers + first + j, (fields & ~(~Words{} << width)) | widened(tops + j) << width);
+        at += Word(starts[j + 3] + widths[first + j + 3]);
+      }
+      continue;
+    }
 #pragma GCC unroll 4
     for (Index j = 0; j < 16; j += 4) {
       const Word four = load<Word>(widths + first + j), ends = four * 0x0001000100010001;
@@ -113,16 +173,27 @@ FARSOLVE_TARGET void put_unary(const Small* symbols, Index count, BitWriter& to)
 // Where four fields fit in one store, as they mostly do, a vector joins them.
 FARSOLVE_TARGET void put_plain(const Word* integers, const Small* widths, Index padded, BitWriter& to) {
   BitWriter out = to;
-  for (Index j = 0; j < padded; j += 4) {
-    const Word four = load<Word>(widths + j), ends = four * 0x0001000100010001;
-    if (ends >> 48 > kShortField) {
-      for (Index k = j; k < j + 4; ++k) out.put(low_bits(integers[k], widths[k]), widths[k]);
+  for (Index first = 0; first < padded; first += 16) {
+    const Smalls own = load<Smalls>(widths + first), ends = ends_of_fours(own);
+    if (!are_short(ends)) {
+      for (Index k = first; k < first + 16; ++k) out.put(low_bits(integers[k], widths[k]), widths[k]);
       continue;
     }
-    const Words start = Words(_mm256_cvtepu16_epi64(_mm_cvtsi64_si128(std::int64_t(ends - four))));
-    const auto placed = __m256i((load<Words>(integers + j) & ~(~Words{} << widened(widths + j))) << start);
-    const __m128i pairs = _mm256_castsi256_si128(placed) | _mm256_extracti128_si256(placed, 1);
-    out.put_short(pairs[0] | pairs[1], ends >> 48);
+    // Lane k takes integers 4k to 4k + 3.
+    Words joined = {};
+#pragma GCC unroll 4
+    for (Index k = 3; k >= 0; --k) {
+      const auto* const pairs = reinterpret_cast<const __m128i*>(integers + first + k / 2 * 2);
+      const __m256i even = _mm256_loadu2_m128i(pairs + 4, pairs),
+                    odd = _mm256_loadu2_m128i(pairs + 6, pairs + 2);
+      const auto next =
+          Words(k % 2 == 0 ? _mm256_unpacklo_epi64(even, odd) : _mm256_unpackhi_epi64(even, odd));
+      const Words width = Words(own) >> 16 * k & 63;
+      joined = joined << width | (next & ~(~Words{} << width));
+    }
+    const Words sizes = Words(ends) >> 48;
+#pragma GCC unroll 4
+    for (Index k = 0; k < 4; ++k) out.put_short(joined[k], sizes[k]);
   }
   to = out;
 }

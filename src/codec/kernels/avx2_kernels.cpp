@@ -26,10 +26,10 @@ FARSOLVE_TARGET [[gnu::always_inline]] inline Vector swap_pairs(Vector x) {
 
 const farsolve::codec::Kernels* farsolve::codec::avx2_kernels() {
 #ifdef __x86_64__
-  static constexpr Kernels kKernels = {
-      "avx2",          multiply,        subtract,        avx2::exponents, loops::differences,
-      loops::restore,  avx2::lengths,   avx2::symbols,   loops::widths,   avx2::put_unary,
-      avx2::put_plain, avx2::get_plain, loops::find_ones};
+  static constexpr Kernels kKernels = {"avx2",          multiply,          subtract,        add_to_bundle,
+                                       avx2::exponents, avx2::differences, avx2::restore,   avx2::lengths,
+                                       avx2::symbols,   loops::widths,     avx2::put_unary, avx2::put_plain,
+                                       avx2::get_plain, loops::find_ones};
   if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("bmi2"))
     return &kKernels;
 #endif

@@ -135,55 +135,108 @@ FARSOLVE_TARGET void symbols(const Word* integers, const Small* lengths, const S
 
 // A short symbol's code fits in a byte, and one instruction closes the gaps between eight of those.
 FARSOLVE_TARGET void put_unary(const Small* symbols, Index count, BitWriter& to) {
+  constexpr Index kStretch = 512;
+  constexpr Word kOnes = 0x0101010101010101;
+  alignas(64) Word all_codes[kStretch / 8];
   BitWriter out = to;
-  Index j = 0;
-  for (; j + 8 <= count; j += 8) {
-    const __m128i eight = _mm_loadu_si128(reinterpret_cast<const __m128i*>(symbols + j));
-    const __m128i ones = _mm_sllv_epi16(_mm_set1_epi16(1), _mm_min_epi16(eight, _mm_set1_epi16(7)));
-    const Word codes = _mm_cvtsi128_si64(_mm_packus_epi16(ones, ones));
-    if ((codes & 0x8080808080808080) == 0) [[likely]] {
-      const Word used = 2 * codes - 0x0101010101010101;
-      out.put_short(_pext_u64(codes, used), std::popcount(used));
-    } else {
-      for (Index k = j; k < j + 8; ++k) out.put_unary(symbols[k]);
+  for (Index first = 0; first < count; first += kStretch) {
+    const Index size = std::min(kStretch, count - first);
+    for (Index j = 0; j < size; j += kRun) {
+      const __m512i short_ones = _mm512_min_epi16(load<__m512i>(symbols + first + j), _mm512_set1_epi16(7));
+      store(all_codes + j / 8, _mm512_cvtepi16_epi8(_mm512_sllv_epi16(_mm512_set1_epi16(1), short_ones)));
+    }
+    for (Index j = 0; j + 8 <= size; j += 8) {
+      const Word codes = all_codes[j / 8], used = 2 * codes - kOnes;
+      if ((codes & kOnes << 7) == 0) [[likely]] {
+        out.put_short(_pext_u64(codes, used), std::popcount(used));
+      } else {
+        for (Index k = j; k < j + 8; ++k) out.put_unary(symbols[first + k]);
+      }
     }
   }
-  for (; j < count; ++j) out.put_unary(symbols[j]);
+  for (Index j = count / 8 * 8; j < count; ++j) out.put_unary(symbols[j]);
   to = out;
+}
+
+// Fields that have nothing above their widths, which are under 64.
+struct Fields {
+  static constexpr Index kMost = 512;
+  alignas(64) Word bits[kMost];
+  alignas(64) Small widths[kMost + kRun];
+  Index count = 0;  // a multiple of 8
+};
+
+// Where every four of a run fit in a word, as a residual's mostly do, they become one field.
+FARSOLVE_INLINE void add_run(const Word* integers, const Small* widths, Fields& to) {
+  const Smalls own = load<Smalls>(widths), pairs = own + Smalls(Words(own) << 16),
+               ends = pairs + Smalls(Words(pairs) << 32);
+  Words run[4];
+#pragma GCC unroll 4
+  for (Index q = 0; q < 4; ++q) run[q] = load<Words>(integers + 8 * q);
+  if (_mm512_test_epi16_mask(__m512i(ends), __m512i(Smalls{} - 64)) != 0) {
+#pragma GCC unroll 4
+    for (Index q = 0; q < 4; ++q)
+      store(to.bits + to.count + 8 * q, run[q] & ~up(~Words{}, widened(widths + 8 * q)));
+    store(to.widths + to.count, own), to.count += kRun;
+    return;
+  }
+  // Lane k takes integers 4k to 4k + 3.
+  constexpr Words kEarly = {0, 4, 8, 12, 1, 5, 9, 13};
+  Words halves[2][2], joined = {};
+#pragma GCC unroll 4
+  for (Index k = 0; k < 4; ++k)
+    halves[k / 2][k % 2] = Words(_mm512_permutex2var_epi64(
+        __m512i(run[k % 2 * 2]), __m512i(kEarly + Word(k / 2 * 2)), __m512i(run[k % 2 * 2 + 1])));
+#pragma GCC unroll 4
+  for (Index k = 3; k >= 0; --k) {
+    const auto low = __m512i(halves[k / 2][0]), high = __m512i(halves[k / 2][1]);
+    const auto next =
+        Words(k % 2 == 0 ? _mm512_shuffle_i64x2(low, high, 0x44) : _mm512_shuffle_i64x2(low, high, 0xee));
+    const Words width = Words(own) >> 16 * k & 63;
+    joined = up(joined, width) | (next & ~up(~Words{}, width));
+  }
+  store(to.bits + to.count, joined);
+  store(to.widths + to.count, _mm512_cvtepi64_epi16(__m512i(Words(ends) >> 48))), to.count += 8;
 }
 
 // Each field is rotated to its place in a word. The running XOR of those is kept wherever a word ends, so
 // each word is the XOR of two neighbours among the kept.
+FARSOLVE_INLINE void put_fields(Fields& fields, BitWriter& to) {
+  const Index count = fields.count;
+  alignas(64) Small ends[Fields::kMost];
+  Word kept[1 + Fields::kMost + 8];
+  store(fields.widths + count, Smalls{});
+  for (Index j = 0; j < count; j += kRun) store(ends + j, running_sums(load<Smalls>(fields.widths + j)));
+  constexpr Words kLast = Words{} + 7;
+  const __m512i zero = _mm512_setzero_si512();
+  Words before = Words{} + to.held;
+  Word at = to.fill, words = 0;
+  kept[0] = 0;
+  for (Index j = 0; j < count; j += 8) {
+    const Words width = widened(fields.widths + j), start = (widened(ends + j) - width + at) & 63;
+    const Words field = load<Words>(fields.bits + j), spilt = down(field, 64 - start);
+    Words sum = up(field, start) | spilt;
+    sum ^= Words(_mm512_alignr_epi64(__m512i(sum), zero, 7));
+    sum ^= Words(_mm512_alignr_epi64(__m512i(sum), zero, 6));
+    sum ^= Words(_mm512_alignr_epi64(__m512i(sum), zero, 4));
+    const __mmask8 ends_word = _mm512_test_epi64_mask(__m512i(start + width), __m512i(Words{} + 64));
+    _mm512_storeu_si512(kept + 1 + words,
+                        _mm512_maskz_compress_epi64(ends_word, __m512i(sum ^ before ^ spilt)));
+    before ^= picked(sum, kLast), words += std::popcount(ends_word), at += ends[j + 7];
+  }
+  for (Word w = 0; w < words; w += 8)
+    _mm512_storeu_si512(to.next + 8 * w, __m512i(load<Words>(kept + w) ^ load<Words>(kept + w + 1)));
+  const Word rest = before[0] ^ kept[words];
+  to = {to.next + 8 * words};
+  to.put(rest, at % 64);
+  fields.count = 0;
+}
+
 FARSOLVE_TARGET void put_plain(const Word* integers, const Small* widths, Index padded, BitWriter& to) {
-  constexpr Index kStretch = 512;
-  alignas(64) Small ends[kStretch];
-  Word kept[1 + kStretch + 8];
-  for (Index first = 0; first < padded; first += kStretch) {
-    const Index count = std::min(kStretch, padded - first);
-    for (Index j = 0; j < count; j += kRun) store(ends + j, running_sums(load<Smalls>(widths + first + j)));
-    constexpr Words kLast = Words{} + 7;
-    const __m512i zero = _mm512_setzero_si512();
-    Words before = Words{} + to.held;
-    Word at = to.fill, words = 0;
-    kept[0] = 0;
-    for (Index j = 0; j < count; j += 8) {
-      const Words width = widened(widths + first + j), start = (widened(ends + j) - width + at) & 63;
-      const Words field = load<Words>(integers + first + j) & ~up(~Words{}, width);
-      const Words spilt = down(field, 64 - start);
-      Words sum = up(field, start) | spilt;
-      sum ^= Words(_mm512_alignr_epi64(__m512i(sum), zero, 7));
-      sum ^= Words(_mm512_alignr_epi64(__m512i(sum), zero, 6));
-      sum ^= Words(_mm512_alignr_epi64(__m512i(sum), zero, 4));
-      const __mmask8 ends_word = _mm512_test_epi64_mask(__m512i(start + width), __m512i(Words{} + 64));
-      _mm512_storeu_si512(kept + 1 + words,
-                          _mm512_maskz_compress_epi64(ends_word, __m512i(sum ^ before ^ spilt)));
-      before ^= picked(sum, kLast), words += std::popcount(ends_word), at += ends[j + 7];
-    }
-    for (Word w = 0; w < words; w += 8)
-      _mm512_storeu_si512(to.next + 8 * w, __m512i(load<Words>(kept + w) ^ load<Words>(kept + w + 1)));
-    const Word rest = before[0] ^ kept[words];
-    to = {to.next + 8 * words};
-    to.put(rest, at % 64);
+  Fields fields;
+  for (Index j = 0; j < padded; j += kRun) {
+    add_run(integers + j, widths + j, fields);
+    if (j + kRun == padded || fields.count + kRun > Fields::kMost) put_fields(fields, to);
   }
 }
 

@@ -31,10 +31,11 @@ FARSOLVE_TARGET [[gnu::always_inline]] inline Vector swap_pairs(Vector x) {
 
 const farsolve::codec::Kernels* farsolve::codec::avx512_kernels() {
 #ifdef __x86_64__
-  static constexpr Kernels kKernels = {
-      "avx512",          multiply,          subtract,        avx512::exponents, avx512::differences,
-      avx512::restore,   avx512::lengths,   avx512::symbols, loops::widths,     avx512::put_unary,
-      avx512::put_plain, avx512::get_plain, loops::find_ones};
+  static constexpr Kernels kKernels = {"avx512",          multiply,          subtract,
+                                       add_to_bundle,     avx512::exponents, avx512::differences,
+                                       avx512::restore,   avx512::lengths,   avx512::symbols,
+                                       loops::widths,     avx512::put_unary, avx512::put_plain,
+                                       avx512::get_plain, loops::find_ones};
   if (avx2_kernels() != nullptr && __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
       __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512cd"))
     return &kKernels;

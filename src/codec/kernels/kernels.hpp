@@ -9,7 +9,7 @@ namespace farsolve::codec {
 
 // Kernels work on whole runs of numbers. A count called `padded` is a multiple of this.
 inline constexpr Index kRun = 32;
-inline constexpr Index kPanelRows = 6;
+inline constexpr Index kPanelRows = 6, kBundle = 4;
 
 // The size of a row's integers is counted in 64ths of a bit, modulo 2¹⁶.
 inline constexpr int kSizeShift = 6;
@@ -36,6 +36,9 @@ struct Kernels {
   // x −= Σ weights[l] · basis[l], for l < rank. The vectors are `stride` apart, and real or complex.
   void (*subtract)(Index rank, Index parts, const double* weights, const double* basis, Index stride,
                    Index padded, double* x);
+  // x[b] += Σ weights[l][b] · basis[l], for b < kBundle, in one pass over the basis. The x lie as that does.
+  void (*add_to_bundle)(Index rank, Index parts, const double* weights, const double* basis, Index stride,
+                        Index padded, double* x);
 
   // The biased exponent of p[j], or 0 if that is under least + col_scales[j].
   void (*exponents)(const double* p, const Small* col_scales, Small least, Index padded, Small* exponents);

@@ -23,8 +23,8 @@ Vector swap_pairs(Vector x) { return Vector{x[1], x[0]}; }
 
 const farsolve::codec::Kernels* farsolve::codec::plain_kernels() {
   static constexpr Kernels kKernels = {
-      "plain",          multiply,         subtract,        loops::exponents, loops::differences,
-      loops::restore,   loops::lengths,   loops::symbols,  loops::widths,    loops::put_unary,
-      loops::put_plain, loops::get_plain, loops::find_ones};
+      "plain",          multiply,        subtract,       add_to_bundle, loops::exponents, loops::differences,
+      loops::restore,   loops::lengths,  loops::symbols, loops::widths, loops::put_unary, loops::put_plain,
+      loops::get_plain, loops::find_ones};
   return &kKernels;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "codec/kernels/vectors.hpp"
 
 // The floating-point kernels.
@@ -63,6 +65,47 @@ FARSOLVE_TARGET void subtract_all(Index rank, const double* weights, const doubl
 void subtract(Index rank, Index parts, const double* weights, const double* basis, Index stride, Index padded,
               double* x) {
   (parts == 1 ? subtract_all<1> : subtract_all<2>)(rank, weights, basis, stride, padded, x);
+}
+
+template <Index kParts>
+FARSOLVE_TARGET void add_all(Index rank, const double* weights, const double* basis, Index stride,
+                             Index padded, double* x) {
+  constexpr Index kTerms = 16;  // each is read from end to end, and the processor fetches so many ahead
+  Vector signs;
+  for (Index lane = 0; lane < kLanes; ++lane) signs[lane] = lane % 2 == 0 ? -1 : 1;
+  for (Index first = 0; first < rank; first += kTerms) {
+    for (Index j = 0; j < padded; j += kVectorsInPatch * kLanes) {
+      Vector sums[kBundle * kVectorsInPatch];
+      const auto place_of = [=](Index k) {
+        return x + k / kVectorsInPatch * stride + j + k % kVectorsInPatch * kLanes;
+      };
+#pragma GCC unroll 16
+      for (Index k = 0; k < kBundle * kVectorsInPatch; ++k) sums[k] = load<Vector>(place_of(k));
+      for (Index l = first; l < std::min(rank, first + kTerms); ++l) {
+        Vector term[kVectorsInPatch];
+#pragma GCC unroll 4
+        for (Index c = 0; c < kVectorsInPatch; ++c)
+          term[c] = load<Vector>(basis + l * stride + j + c * kLanes);
+#pragma GCC unroll 2
+        for (Index part = 0; part < kParts; ++part) {
+#pragma GCC unroll 4
+          for (Index c = 0; c < part * kVectorsInPatch; ++c)
+            term[c] = signs * swap_pairs(term[c]);  // times i
+#pragma GCC unroll 16
+          for (Index k = 0; k < kBundle * kVectorsInPatch; ++k)
+            sums[k] = fused(everywhere(weights[(l * kBundle + k / kVectorsInPatch) * kParts + part]),
+                            term[k % kVectorsInPatch], sums[k]);
+        }
+      }
+#pragma GCC unroll 16
+      for (Index k = 0; k < kBundle * kVectorsInPatch; ++k) store(place_of(k), sums[k]);
+    }
+  }
+}
+
+void add_to_bundle(Index rank, Index parts, const double* weights, const double* basis, Index stride,
+                   Index padded, double* x) {
+  (parts == 1 ? add_all<1> : add_all<2>)(rank, weights, basis, stride, padded, x);
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ void IntegerWriter::finish(std::string& to) const {
 void IntegerReader::start(ByteReader& from) {
   // A copy with room behind it, so that the bound is checked once for each row.
   const std::string_view plain = from.field();
-  std::ranges::copy(plain, plain_bytes_.reserve(std::ssize(plain) + kRowSlack));
+  std::copy_n(plain.data(), plain.size(), plain_bytes_.reserve(std::ssize(plain) + kRowSlack));
   plain_ = {plain_bytes_.data()}, plain_end_ = 8 * plain.size();
   unary_ = from.field(), searched_ = 0, waiting_ = 0;
   places_.reserve(kLongestRow + 64 * (kWordsAtOnce + 2))[0] = 255;

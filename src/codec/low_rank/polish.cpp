@@ -72,20 +72,39 @@ bool cholesky(Tile gram) {
   return true;
 }
 
+// x[k] ← (x[k] − Σ weight(k, l) · x[l], for l < k) / divisor(k), for one row after another.
+void eliminate(const Kernels& kernels, Tile x, const auto& weight, const auto& divisor) {
+  const Index n = x.shape.rows, padded = round_up(x.shape.cols, kRun);
+  std::vector<double> weights(n * kBundle);
+  for (Index k = 0, done = 0; k < n; ++k) {
+    if (k % kBundle == 0) done = k + kBundle <= n ? k : 0;
+    if (done == k) {
+      for (Index at = 0; at < k * kBundle; ++at) weights[at] = -weight(k + at % kBundle, at / kBundle);
+      kernels.add_to_bundle(k, 1, weights.data(), x[0], x.stride, padded, x[k]);
+    }
+    for (Index l = done; l < k; ++l) weights[l - done] = weight(k, l);
+    kernels.subtract(k - done, 1, weights.data(), x[done], x.stride, padded, x[k]);
+    scale(x[k], 1 / divisor(k), padded);
+  }
+}
+
 // X ← (Cᵀ·C)⁻¹·X
 void substitute(const Kernels& kernels, ConstTile c, Tile x) {
-  const Index n = x.shape.rows, padded = round_up(x.shape.cols, kRun);
-  for (Index k = 0; k < n; ++k)
-    kernels.subtract(k, 1, c[k], x[0], x.stride, padded, x[k]), scale(x[k], 1 / c[k][k], padded);
-  for (Index k = n - 1; k >= 0; --k)
-    kernels.subtract(n - 1 - k, 1, c[k] + k + 1, x[k + 1], x.stride, padded, x[k]),
-        scale(x[k], 1 / c[k][k], padded);
+  const Index last = x.shape.rows - 1;
+  eliminate(
+      kernels, x, [&](Index k, Index l) { return c[k][l]; }, [&](Index k) { return c[k][k]; });
+  eliminate(
+      kernels, {x[last], x.shape, -x.stride}, [&](Index k, Index l) { return c[last - k][last - l]; },
+      [&](Index k) { return c[last - k][last - k]; });
 }
 
 }  // namespace
 
 void Polisher::polish(ConstTile tile, Approximation& approximation) {
   Factors& factors = approximation.factors;
+  const Index parts = tile.shape.parts;
+  orthogonalise(factors.rank, parts, factors.left, factors.right);
+  orthogonalise(factors.rank, parts, factors.right, factors.left);
   const double unit = two_to(std::int64_t(approximation.noise));
   const Tile residual = residual_of(tile, approximation);
   const double noise_before = noise_of(residual);
@@ -95,6 +114,44 @@ void Polisher::polish(ConstTile tile, Approximation& approximation) {
   refit(turned, kNoiseRows, factors.left, unit, factors.right);
   // Finer steps cost bits in the factors, so they follow only half the way.
   approximation.noise += std::clamp(noise_of(turned) - noise_before, -4.0, 0.0) / 2;
+}
+
+// A complex vector v counts as two real ones, v and i·v.
+Tile Polisher::basis_of(Index rank, Index parts, const std::vector<double>& vectors) {
+  const Index count = std::ssize(vectors) / rank;
+  const Tile basis = padded_tile({rank * parts, count}, basis_);
+  for (Index t = 0; t < rank * parts; t += parts) {
+    std::copy_n(&vectors[t / parts * count], count, basis[t]);
+    for (Index j = 0; parts == 2 && j < count; j += 2)
+      basis[t + 1][j] = -basis[t][j + 1], basis[t + 1][j + 1] = basis[t][j];
+  }
+  return basis;
+}
+
+// With own = L·Q, where L is unit lower triangular and the rows of Q are orthogonal: own ← Q, partners ←
+// Lᵀ·partners.
+void Polisher::orthogonalise(Index rank, Index parts, std::vector<double>& own,
+                             std::vector<double>& partners) {
+  const Index depth = rank * parts, count = std::ssize(own) / rank, length = std::ssize(partners) / depth;
+  const Tile basis = basis_of(rank, parts, own), gram = padded_tile({depth, depth}, gram_);
+  products_.multiply(basis, transposed(basis), gram);
+  if (!cholesky(gram)) return;
+  for (Index s = 0; s < depth; ++s)
+    scale(gram[s] + s, 1 / gram[s][s], depth - s), std::fill_n(gram[s], s, 0);  // now it is Lᵀ
+  eliminate(
+      kernels_, basis, [&](Index t, Index s) { return gram[s][t]; }, [](Index) { return 1.0; });
+  for (Index l = 0; l < rank; ++l) std::copy_n(basis[l * parts], count, &own[l * count]);
+
+  const Tile before = padded_tile({depth, length}, basis_), after = padded_tile({depth, length}, weights_);
+  for (Index t = 0; t < depth; ++t) {
+    const double* const from = &partners[t / parts * length * parts + t % parts];
+    for (Index i = 0; i < length; ++i) before[t][i] = from[i * parts];
+  }
+  products_.multiply(gram, before, after);
+  for (Index t = 0; t < depth; ++t) {
+    double* const to = &partners[t / parts * length * parts + t % parts];
+    for (Index i = 0; i < length; ++i) to[i * parts] = after[t][i];
+  }
 }
 
 // Without the scales, and in units of the noise.
@@ -113,20 +170,15 @@ Tile Polisher::residual_of(ConstTile tile, const Approximation& approximation) {
   return residual;
 }
 
-// Fits each row of the residual by the fixed vectors, and moves the fit from there to their partners. A
-// complex vector v counts as two real ones, v and i·v. Only one row in `every` of the residual is brought up
+// Fits each row of the residual by the fixed vectors, and moves the fit from there to their partners.
+// Only one row in `every` of the residual is brought up
 // to date.
 void Polisher::refit(Tile residual, Index every, const std::vector<double>& fixed, double unit,
                      std::vector<double>& corrected) {
   const Index parts = residual.shape.parts, rows = residual.shape.rows, count = residual.shape.row_numbers();
   const Index depth = std::ssize(fixed) / count * parts;
-  const Tile basis = padded_tile({depth, count}, basis_), gram = padded_tile({depth, depth}, gram_);
+  const Tile basis = basis_of(depth / parts, parts, fixed), gram = padded_tile({depth, depth}, gram_);
   const Tile weights = padded_tile({depth, rows}, weights_);
-  for (Index t = 0; t < depth; t += parts) {
-    std::copy_n(&fixed[t / parts * count], count, basis[t]);
-    for (Index j = 0; parts == 2 && j < count; j += 2)
-      basis[t + 1][j] = -basis[t][j + 1], basis[t + 1][j + 1] = basis[t][j];
-  }
   products_.multiply(basis, transposed(basis), gram);
   if (!cholesky(gram)) return;
   products_.multiply(basis, transposed(residual), weights);
@@ -135,8 +187,8 @@ void Polisher::refit(Tile residual, Index every, const std::vector<double>& fixe
   products_.subtract({weights.data, kept_rows, depth, every, weights.stride}, basis,
                      {residual.data, {kept_rows, count}, every * residual.stride});
   for (Index t = 0; t < depth; ++t) {
-    for (Index i = 0; i < rows; ++i)
-      corrected[(t / parts * rows + i) * parts + t % parts] += unit * weights[t][i];
+    double* const to = &corrected[t / parts * rows * parts + t % parts];
+    for (Index i = 0; i < rows; ++i) to[i * parts] += unit * weights[t][i];
   }
 }
 

@@ -10,6 +10,8 @@ namespace farsolve::codec {
 // tile. One sweep of alternating least squares takes that out again. With R = T − U·V:
 //
 //   U += R·Vᴴ·(V·Vᴴ)⁻¹,  and then with the new R,  V += (Uᴴ·U)⁻¹·Uᴴ·R
+//
+// Before that the vectors are made orthogonal. Each is then shorter, and its partner can be coarser.
 class Polisher {
  public:
   explicit Polisher(const Kernels& kernels) : kernels_(kernels), prediction_(kernels), products_(kernels) {}
@@ -18,6 +20,8 @@ class Polisher {
   void polish(ConstTile tile, Approximation& approximation);
 
  private:
+  Tile basis_of(Index rank, Index parts, const std::vector<double>& vectors);
+  void orthogonalise(Index rank, Index parts, std::vector<double>& own, std::vector<double>& partners);
   Tile residual_of(ConstTile tile, const Approximation& approximation);
   void refit(Tile residual, Index every, const std::vector<double>& fixed, double unit,
              std::vector<double>& corrected);

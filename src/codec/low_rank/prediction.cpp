@@ -20,6 +20,21 @@ FARSOLVE_VECTORIZED void pack(const double* __restrict v, const double* __restri
   }
 }
 
+// So many rows of a panel, from `first` on, of every term.
+template <Index kParts, Index kRows>
+void pack_rows(const Factors& factors, Index first, double* __restrict packed) {
+  double scales[kRows];
+  for (Index r = 0; r < kRows; ++r) scales[r] = two_to(factors.scales.rows[first + r]);
+  const Index stride = factors.u_numbers();
+  const double* __restrict u = factors.u(0) + first * kParts;
+  for (Index l = factors.rank; l > 0; --l, u += stride, packed += kParts * kPanelRows) {
+    __builtin_prefetch(u + 2 * kParts * kPanelRows, 0, 2);
+#pragma GCC unroll 12
+    for (Index k = 0; k < kParts * kRows; ++k)
+      packed[k / kRows * kPanelRows + k % kRows] = u[k % kRows * kParts + k / kRows] * scales[k % kRows];
+  }
+}
+
 }  // namespace
 
 void Prediction::start(const Factors& factors) {
@@ -34,14 +49,13 @@ void Prediction::start(const Factors& factors) {
 
 const double* Prediction::row(Index i) {
   if (i % kPanelRows == 0) {
-    const Factors& factors = *factors_;
-    const Index parts = factors.shape.parts, rows = std::min(kPanelRows, factors.shape.rows - i);
-    for (Index r = 0; r < rows; ++r) {
-      const double scale = two_to(factors.scales.rows[i + r]);
-      for (Index part = 0; part < parts; ++part) {
-        for (Index l = 0; l < factors.rank; ++l)
-          u_.data()[(l * parts + part) * kPanelRows + r] = factors.u(l)[(i + r) * parts + part] * scale;
-      }
+    const Index rows = std::min(kPanelRows, factors_->shape.rows - i);
+    const bool is_real = factors_->shape.parts == 1;
+    if (rows == kPanelRows) {
+      (is_real ? pack_rows<1, kPanelRows> : pack_rows<2, kPanelRows>)(*factors_, i, u_.data());
+    } else {
+      for (Index r = 0; r < rows; ++r)
+        (is_real ? pack_rows<1, 1> : pack_rows<2, 1>)(*factors_, i + r, u_.data() + r);
     }
     kernels_.multiply(depth_, u_.data(), v_.data(), padded_, panel_.data());
   }

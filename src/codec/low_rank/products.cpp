@@ -1,6 +1,7 @@
 #include "codec/low_rank/products.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 #include "core/vectorize.hpp"
 
@@ -12,7 +13,12 @@ template <Index kWidth>
 void pack(Operand x, Index first, double* __restrict to) {
   const Index count = std::min(kWidth, x.cols - first);
   for (Index t = 0; t < x.rows; ++t, to += kWidth) {
+    if (count == kWidth && x.col_stride == 1) {
+      std::memcpy(to, x.data + t * x.row_stride + first, kWidth * sizeof(double));
+      continue;
+    }
     const double* const from = x.data + t * x.row_stride + first * x.col_stride;
+#pragma GCC unroll 8
     for (Index j = 0; j < count; ++j) to[j] = from[j * x.col_stride];
     std::fill(to + count, to + kWidth, 0);
   }

@@ -51,16 +51,16 @@ FARSOLVE_VECTORIZED std::optional<Small> level_of(const Small* __restrict expone
   return Small(guess + sum / std::max<int>(live, 1));
 }
 
-// By its bits, so that a NaN is the largest.
+// By the upper half of its bits, so that a NaN is the largest, and AVX2 has a maximum.
 FARSOLVE_VECTORIZED Word largest_error(const double* x, const double* predicted, const double* col_weights,
                                        double row_weight, Index count) {
-  std::int64_t largest = 0;
+  std::int32_t largest = 0;
 #pragma omp simd reduction(max : largest)
   for (Index j = 0; j < count; ++j) {
     const double error = (x[j] - predicted[j]) * (col_weights[j] * row_weight);
-    largest = std::max(largest, std::int64_t(bits_of(error) & ~kSignBit));
+    largest = std::max(largest, std::int32_t(bits_of(error) >> 32) & 0x7fffffff);
   }
-  return Word(largest);
+  return Word(largest) << 32;
 }
 
 // Numbers that were widened from float32 have 29.

@@ -25,6 +25,18 @@ FARSOLVE_VECTORIZED void subtract_outer(const double* __restrict u, const double
   }
 }
 
+FARSOLVE_VECTORIZED void largest_of_rows(const double* __restrict rest, Index width,
+                                         double* __restrict largest) {
+  for (Index a = 0; a < kSide; ++a) {
+    std::int64_t own = 0;  // by their bits, which vectorizes
+    for (Index first = 0; first < width; first += kSide) {
+      for (Index b = 0; b < kSide; ++b)
+        own = std::max(own, std::int64_t(bits_of(rest[a * width + first + b]) & ~kSignBit));
+    }
+    largest[a] = std::bit_cast<double>(own);
+  }
+}
+
 // Of rough logarithms, in 256ths.
 struct Sums {
   std::int64_t witnesses = 0, errors = 0, last_places = 0;
@@ -79,9 +91,15 @@ Sample::Sample(ConstTile tile, const Scales& scales)
   share_not_zero_ = 1 - double(std::count(rest_.data(), next, 0.0)) / double(count);
 }
 
-Sample::Largest Sample::largest() const {
-  const Index place = place_of_largest(rest_.data(), kSide * width_);
-  return {rows_[place / width_], std::abs(rest_[place])};
+std::array<Index, kSide> Sample::worst_rows(Index count) const {
+  std::array<double, kSide> errors;
+  largest_of_rows(rest_.data(), width_, errors.data());
+  std::array<Index, kSide> rows = {};
+  for (Index k = 0; k < count; ++k) {
+    const Index worst = place_of_largest(errors.data(), kSide);
+    rows[k] = rows_[worst], errors[worst] = 0;
+  }
+  return rows;
 }
 
 void Sample::subtract(const double* u, const double* v, Index pivot_row, Index pivot_col) {

@@ -15,13 +15,8 @@ class Sample {
   Sample(ConstTile tile, const Scales& scales);
 
   double share_not_zero() const { return share_not_zero_; }
-  Index middle_row() const { return rows_[kSide / 2]; }
-
-  struct Largest {
-    Index row;
-    double size;
-  };
-  Largest largest() const;
+  // Those with the largest errors first.
+  std::array<Index, kSide> worst_rows(Index count) const;
 
   // Subtracts u·v. The pivot's row and column are then exact, and say nothing of the others.
   void subtract(const double* u, const double* v, Index pivot_row, Index pivot_col);

@@ -40,7 +40,13 @@ using Line = std::vector<std::pair<float, Index>>;
 
 Line line_up(const Points& points, std::span<const Index> members, const Vector& axis) {
   Line line;
-  for (const Index member : members) line.emplace_back(dot(points[member], axis), member);
+  line.reserve(members.size());
+  for (const Index member : members) {
+    // The points outgrow the cache, and the processor cannot foresee the next.
+    for (Index k = 0; line.size() + 2 < members.size() && k < points.dimension(); k += Points::kLanes)
+      __builtin_prefetch(points[members[line.size() + 2]] + k);
+    line.emplace_back(dot(points[member], axis), member);
+  }
   std::ranges::sort(line);
   return line;
 }

@@ -13,7 +13,7 @@
 namespace farsolve::codec {
 namespace {
 
-constexpr Index kRowsAtOnce = 8, kPointsAtOnce = 2048;
+constexpr Index kRowsAtOnce = 8, kPointsAtOnce = 2048, kPointsAhead = 16;
 constexpr float kPower = 0.15f, kMostDeviation = 6;
 // An exact zero tells of another region, or of a common plane, and so is not just a small entry.
 constexpr float kZero = -0.1f;
@@ -26,7 +26,7 @@ double modulus_of(const double* entry) {
 }
 
 // Zero for zero, and for what is not a number.
-float level_of(const double* entry, Dtype dtype) {
+[[gnu::always_inline]] inline float level_of(const double* entry, Dtype dtype) {
   const double size = dtype == pb::COMPLEX128 ? modulus_of(entry) : std::abs(entry[0]);
   const float level =
       std::isfinite(size) ? float(std::int32_t(std::bit_cast<std::int64_t>(size) >> 32)) * 0x1p-20f : 0;
@@ -85,11 +85,11 @@ std::vector<Index> numbers(Index first, Index end) {
 
 }  // namespace
 
-Points::Points(Index count, Index samples)
+Points::Points(Index count, Index samples, const Threads& threads)
     : count_(count),
       dimension_(round_up(samples, kLanes)),
       coordinates_(Buffer::allocate(count_ * dimension_ * Bytes(sizeof(float)))) {
-  std::ranges::fill(coordinates_.as<float>(), 0);
+  for_pieces(count, threads, [&](Index first, Index end) { std::fill(point(first), point(end), 0); });
 }
 
 Points Points::of_columns(const Entries& entries, std::span<const Index> sampled_rows,
@@ -97,12 +97,13 @@ Points Points::of_columns(const Entries& entries, std::span<const Index> sampled
   const Dtype dtype = entries.dtype();
   const Index n = entries.cols(), parts = numbers_per_entry(dtype), samples = std::ssize(sampled_rows);
   const std::vector<Index> all = numbers(0, n);
-  Points points(n, samples);
+  Points points(n, samples, threads);
   threads(ceil_div(samples, kRowsAtOnce), [&](Index piece) {
     const Index first = piece * kRowsAtOnce, count = std::min(kRowsAtOnce, samples - first);
     std::vector<double> rows(count * n * parts);
     entries.read(sampled_rows.subspan(first, count), all, rows);
     for (Index j = 0; j < n; ++j) {
+      __builtin_prefetch(points.point(std::min(j + kPointsAhead, n - 1)) + first, 1);
       for (Index i = 0; i < count; ++i)
         points.point(j)[first + i] = level_of(&rows[(i * n + j) * parts], dtype);
     }
@@ -114,7 +115,7 @@ Points Points::of_columns(const Entries& entries, std::span<const Index> sampled
 Points Points::of_rows(const Entries& entries, std::span<const Index> sampled_cols, const Threads& threads) {
   const Dtype dtype = entries.dtype();
   const Index parts = numbers_per_entry(dtype), samples = std::ssize(sampled_cols);
-  Points points(entries.rows(), samples);
+  Points points(entries.rows(), samples, threads);
   for_pieces(points.count(), threads, [&](Index first, Index end) {
     std::vector<double> block((end - first) * samples * parts);
     entries.read(numbers(first, end), sampled_cols, block);

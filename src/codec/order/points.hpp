@@ -22,7 +22,7 @@ class Points {
   const float* operator[](Index k) const { return coordinates_.as<float>().data() + k * dimension_; }
 
  private:
-  Points(Index count, Index samples);
+  Points(Index count, Index samples, const Threads& threads);
 
   float* point(Index k) { return coordinates_.as<float>().data() + k * dimension_; }
   void from_levels(const Threads& threads);

@@ -37,9 +37,9 @@ Buffer join_slab(std::span<const std::string> coded_tiles) {
   const Buffer slab = Buffer::allocate(size);
   char* next = slab.as<char>().data();
   for (const std::string& tile : coded_tiles) {
-    std::string length;
-    append(length, std::uint32_t(tile.size()));
-    next = std::ranges::copy(tile, std::ranges::copy(length, next).out).out;
+    const auto length = std::uint32_t(tile.size());
+    std::memcpy(next, &length, sizeof length);
+    next = std::copy_n(tile.data(), length, next + sizeof length);
   }
   return slab;
 }
@@ -106,10 +106,10 @@ Status Slab::decode_into(const std::map<Index, Buffer>& parts) const {
 
 Identity identity_of(const Cut& cut) { return {cut.key(), cut.n(), cut.n(), cut.dtype()}; }
 
-Sum sum_of(const Identity& identity, std::span<const Index> rows, std::span<const Index> cols,
-           ConstTile tile) {
+Sum sum_of(const Identity& identity, std::span<const Index> rows, std::span<const Index> cols, ConstTile tile,
+           const Identity::AfterLine& after_row) {
   require(tile.stride == tile.shape.row_numbers(), "the tile's rows have no gaps");
-  return Sum(identity.of_rows(rows, cols, {tile.data, std::size_t(tile.shape.numbers())}));
+  return Sum(identity.of_rows(rows, cols, {tile.data, std::size_t(tile.shape.numbers())}, after_row));
 }
 
 }  // namespace farsolve::codec

@@ -54,7 +54,7 @@ class Slab {
 // That of a cut's matrix.
 Identity identity_of(const Cut& cut);
 // A tile's share of it. Its rows have no gaps.
-Sum sum_of(const Identity& identity, std::span<const Index> rows, std::span<const Index> cols,
-           ConstTile tile);
+Sum sum_of(const Identity& identity, std::span<const Index> rows, std::span<const Index> cols, ConstTile tile,
+           const Identity::AfterLine& after_row = nullptr);
 
 }  // namespace farsolve::codec

@@ -156,7 +156,7 @@ bool Dispatcher::run_until_ended_or_paused(const Admission& admission) {
       return true;
     const auto job = jobs_.get(job_id);
     if (job ? has_ended(job->state()) : job.error().code == Code::not_found) return true;
-    if (job && (is_paused(job.value()) || waits_for_dense_allocation(job.value()))) return false;
+    if (job && (is_paused(job.value()) || waits_for_allocation(job.value()))) return false;
     if (job && job->state() == pb::UPLOADING) return false;  // its id has come free
 
     probe("control.job_resumed");
@@ -214,8 +214,7 @@ void Dispatcher::expire_uploads() {
     for (const Upload& upload : uploads.value()) {
       const Instant since = earlier.contains(upload.touched) ? earlier.at(upload.touched) : now();
       first_seen[upload.touched] = since;
-      if (now() - since < upload_expiry_) continue;
-      before_expiry_(upload.id);
+      if (now() - since < upload_expiry_ || !before_expiry_(upload, now() - since)) continue;
       if (jobs_.expire(upload)) probe("control.upload_expired");
     }
   }

@@ -28,11 +28,12 @@ class Dispatcher {
   // somebody else has ended it. An error other than unavailable or fenced fails the job on its third
   // occurrence.
   using RunJob = std::function<Status(const Admission&)>;
-  using BeforeExpiry = std::function<void(const std::string& job_id)>;
+  // Of an upload that has been idle for upload_expiry_s or more. It expires if this returns true.
+  using BeforeExpiry = std::function<bool(const Upload&, Seconds idle)>;
 
   Dispatcher(
       Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings, Admit admit,
-      RunJob run_job, BeforeExpiry before_expiry = [](const std::string&) {});
+      RunJob run_job, BeforeExpiry before_expiry = [](const Upload&, Seconds) { return true; });
 
   // A job has been `queued`, or some job has ended. Without this hint it is noticed a little later.
   void expect_change(const std::string& queued = {});

@@ -53,7 +53,7 @@ void raise_epoch(Draft& draft, const Allocation& allocation) {
   pb::Job& job = *draft.job;
   if ((job.state() != pb::QUEUED && job.state() != pb::RUNNING) || is_paused(job))
     throw Failure(error(Code::fenced, "Job {} is neither queued nor running.", job.id()));
-  if (waits_for_dense_allocation(job) && allocation.method != pb::DENSE)
+  if (waits_for_allocation(job) && allocation.method != job.reserved_for())
     throw Failure(error(Code::fenced, "Job {} has gone back into the queue.", job.id()));
   job.set_epoch(std::max(epoch_in(draft.guards[1]), job.epoch()) + 1);
   draft.also.puts.push_back({kEpochKey, std::to_string(job.epoch())});
@@ -102,8 +102,9 @@ Result<pb::Job> JobTable::appoint(const std::string& id, const std::string& role
                                   const std::string& delegate, const Allocation& allocation) {
   const auto edit = [=, this](Draft& draft) {
     const pb::Job& job = existing(draft, id);
-    // The holder of the role may be unable to run the model of a job that comes back to it.
-    if (job.state() != pb::QUEUED && !(job.state() == pb::RUNNING && job.matrix().has_computed()))
+    // The holder of the role may be unable to run a job that comes back to it, or too much burdened by it.
+    const bool may_move = job.matrix().has_computed() || job.reserved_for() == pb::LOW_RANK;
+    if (job.state() != pb::QUEUED && !(job.state() == pb::RUNNING && may_move))
       throw Failure(error(Code::fenced, "Job {} is not queued.", id));
     check_role(draft, role_holder);
     raise_epoch(draft, allocation);

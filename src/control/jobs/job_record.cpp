@@ -46,10 +46,14 @@ pb::Job outline_of(const pb::Job& job) {
   outline.set_matrix_of(job.matrix_of());
   if (job.attempts().empty() || (job.state() == pb::RUNNING && job.attempts().rbegin()->reused_factors()))
     *outline.mutable_affinity() = job.affinity();
+  else if (job.state() == pb::QUEUED)
+    *outline.mutable_affinity()->mutable_team() = job.affinity().team();
+  outline.set_crowded_out(job.crowded_out());
   outline.mutable_matrix()->set_bucket(name_of_entries(job.matrix()));
   outline.mutable_matrix()->set_dtype(job.matrix().dtype());
   if (job.matrix().has_patched())
     outline.mutable_matrix()->mutable_patched()->set_identity(job.matrix().patched().identity());
+  if (job.matrix().has_coding()) outline.mutable_matrix()->mutable_coding();
   outline.mutable_matrix()->set_kept_at_site(job.matrix().kept_at_site());
   if (job.matrix().has_computed()) {
     *outline.mutable_matrix()->mutable_computed() = job.matrix().computed();

@@ -78,8 +78,10 @@ struct JobChanges {
   Index created = 0;  // of those
 };
 
-inline bool waits_for_dense_allocation(const pb::Job& job) {
-  return job.state() == pb::QUEUED && job.has_reserved_for() && job.reserved_for() == pb::DENSE;
+// It has gone back into the queue, for the dense method or for more memory.
+inline bool waits_for_allocation(const pb::Job& job) {
+  return job.state() == pb::QUEUED && job.has_reserved_for() &&
+         (job.reserved_for() == pb::DENSE || job.crowded_out() > 0);
 }
 
 // A larger shape sends an upload back into the line, where it usually gets its room at once, so it keeps what

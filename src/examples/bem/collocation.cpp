@@ -1,26 +1,39 @@
 #include "examples/bem/collocation.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <numeric>
 
+#include "core/vectorize.hpp"
 #include "examples/formula.hpp"
 
 namespace farsolve::examples::bem {
 namespace {
 
+using Kind = FarField::Kind;
+
+// sum += triples[k], in their order, for k from `from` to before `to`.
+FARSOLVE_VECTORIZED void add_in_order(const FarField::Triples& triples, Index from, Index to, Vec& sum) {
+  using Four [[gnu::vector_size(32)]] = double;
+  Four all = {sum.x, sum.y, sum.z, 0}, next;
+#pragma GCC unroll 8
+  for (Index k = from; k < to; ++k) std::memcpy(&next, &triples.at[3 * k], sizeof next), all += next;
+  sum = {all[0], all[1], all[2]};
+}
+
 // One of a point's three equations, as it is written.
 struct Equation {
-  [[gnu::always_inline]] void enter(Index element, Vec block, double given) {
+  void enter(Index element, Vec block, double given) {
     row[3 * element] = block.x, row[3 * element + 1] = block.y, row[3 * element + 2] = block.z;
     rhs += given;
   }
 
   // Of the elements `first + k`, for k from `from` to before `to`. The sums are taken in their order.
-  void enter(const FarField::Row& far, Index first, Index from, Index to) {
-    Equation own = *this;  // which the row cannot alias
-    for (Index k = from; k < to; ++k)
-      own.enter(first + k, far.block[k], far.given[k]), own.sum_of_h += far.h[k];
-    *this = own;
+  void enter(const FarField::Row& far, Kind kind, Index first, Index from, Index to) {
+    if (from >= to) return;
+    std::copy_n(&far.block.at[3 * from], 3 * (to - from), row + 3 * (first + from));
+    add_in_order(kind.has_supports ? far.h : far.block, from, to, sum_of_h);
+    if (kind.has_loads) rhs = std::accumulate(far.given.data() + from, far.given.data() + to, rhs);
   }
 
   double* row = nullptr;
@@ -74,10 +87,11 @@ void Collocation::fill_block(std::span<const Index> rows, std::span<const Index>
     for (Index w = 0; w < std::ssize(wanted); ++w) {
       const Index k = w % FarField::kRun;
       if (k == 0) far_field.compute(source, w / FarField::kRun, int(component), far);
-      entries[w] = far.is_near[k] == 0 ? far.rows[component].block[k]
-                                       : Influence::of(kelvin_.integrate(source, mesh_.shapes[wanted[w]]),
-                                                       elements[w].supported, elements[w].given)
-                                             .block[component];
+      entries[w] = !far.has_near || far.is_near[k] == 0
+                       ? far.rows[component].block[k]
+                       : Influence::of(kelvin_.integrate(source, mesh_.shapes[wanted[w]]),
+                                       elements[w].supported, elements[w].given)
+                             .block[component];
     }
     for (Index c = 0; const Index j : columns)
       a[r * width + c++] = j / 3 == count ? 0 : entries[place_of[j / 3]][j % 3];
@@ -109,10 +123,11 @@ Vec Collocation::collocate(Index point, ThreeRows rows) const {
     for (Index k = 0; far.has_near && k < size; ++k) {
       if (far.is_near[k] == 0 || k == own) continue;
       const Influence near = influence_of(first + k, kelvin_.integrate(source, mesh_.shapes[first + k]));
-      for_each_row([&](int i, Equation&) { far.rows[i].set(k, near, i); });
+      for_each_row([&](int i, Equation&) { far.rows[i].set(k, near, i, far.kind); });
     }
     for_each_row([&](int i, Equation& equation) {
-      equation.enter(far.rows[i], first, 0, own), equation.enter(far.rows[i], first, own + 1, size);
+      equation.enter(far.rows[i], far.kind, first, 0, own);
+      equation.enter(far.rows[i], far.kind, first, own + 1, size);
     });
   }
 

@@ -12,71 +12,97 @@ namespace {
 constexpr double kFarDiameters = 6;
 
 using Kind = FarField::Kind;
+using Elements = FarField::Elements;
+using Influences = FarField::Influences;
 
+// The roots and quotients come first, since all else would wait for each. Returns whether any is within
+// reach.
+[[gnu::always_inline]] inline bool invert_distances(Vec source, const Elements& __restrict elements,
+                                                    double reach, FarField::Numbers& __restrict inverses) {
+  std::int64_t within = 0;
+  for (Index k = 0; k < FarField::kRun; ++k) {
+    const double distance = norm(elements.centre[k] - source);
+    inverses[k] = 1 / distance, within += distance < reach;
+  }
+  return within > 0;
+}
+
+// A large mesh outgrows the cache, and the processor does not foresee a run's short arrays. So the next run
+// is fetched meanwhile.
 template <int kAxis, Kind kKind>
 [[gnu::always_inline]] inline void compute_rows(Kelvin kelvin, Vec source,
-                                                const FarField::Elements& __restrict elements,
-                                                FarField::Influences& __restrict out) {
-  std::int64_t near = 0;
-  for (Index k = 0; k < FarField::kRun; ++k) {
-    const Vec r = elements.centre[k] - source;
-    const double area = elements.area[k];
-    Influence influence =
-        Influence::of({kelvin.displacement(r, area), kelvin.traction(r, elements.normal[k], area)},
-                      kKind == Kind::any && elements.supported[k] != 0, elements.given[k]);
-    if (kKind == Kind::unloaded) influence.given = {};  // a zero of either sign leaves a sum as it is
-    if (kAxis == 0 || kAxis == FarField::kAllAxes) out.rows[0].set(k, influence, 0);
-    if (kAxis == 1 || kAxis == FarField::kAllAxes) out.rows[1].set(k, influence, 1);
-    if (kAxis == 2 || kAxis == FarField::kAllAxes) out.rows[2].set(k, influence, 2);
-    out.is_near[k] = norm(r) < elements.far_from[k] ? 1 : 0;
-    near += norm(r) < elements.far_from[k];
+                                                const Elements& __restrict elements,
+                                                const FarField::Numbers& __restrict inverses,
+                                                const Elements& next, Influences& __restrict out) {
+  constexpr Index kLine = 8, kStep = 16;
+  constexpr std::size_t kUsed = kKind.has_loads      ? offsetof(Elements, far_from)
+                                : kKind.has_supports ? offsetof(Elements, given)
+                                                     : offsetof(Elements, supported);
+  for (Index first = 0; first < FarField::kRun; first += kStep) {
+#pragma GCC unroll 32
+    for (std::size_t line = 0; line < kUsed / sizeof inverses * (kStep / kLine); ++line)
+      __builtin_prefetch(reinterpret_cast<const char*>(&next) + kUsed / FarField::kRun * first + 64 * line);
+    for (Index k = first; k < first + kStep; ++k) {
+      const Vec r = elements.centre[k] - source;
+      const double area = elements.area[k];
+      const Influence influence =
+          Influence::of({kelvin.displacement(r, inverses[k], area),
+                         kelvin.traction(r, inverses[k], elements.normal[k], area)},
+                        kKind.has_supports && elements.supported[k] != 0, elements.given[k]);
+      if (kAxis == 0 || kAxis == FarField::kAllAxes) out.rows[0].set(k, influence, 0, kKind);
+      if (kAxis == 1 || kAxis == FarField::kAllAxes) out.rows[1].set(k, influence, 1, kKind);
+      if (kAxis == 2 || kAxis == FarField::kAllAxes) out.rows[2].set(k, influence, 2, kKind);
+    }
   }
-  out.has_near = near > 0;
 }
 
 template <Kind kKind>
-[[gnu::always_inline]] inline void compute_kind(Kelvin kelvin, Vec source, int axis,
-                                                const FarField::Elements& __restrict elements,
-                                                FarField::Influences& __restrict out) {
-  if (axis == 0) return compute_rows<0, kKind>(kelvin, source, elements, out);
-  if (axis == 1) return compute_rows<1, kKind>(kelvin, source, elements, out);
-  if (axis == 2) return compute_rows<2, kKind>(kelvin, source, elements, out);
-  compute_rows<FarField::kAllAxes, kKind>(kelvin, source, elements, out);
+[[gnu::always_inline]] inline void compute_kind(int axis, auto&... rest) {
+  if (axis == 0) return compute_rows<0, kKind>(rest...);
+  if (axis == 1) return compute_rows<1, kKind>(rest...);
+  if (axis == 2) return compute_rows<2, kKind>(rest...);
+  compute_rows<FarField::kAllAxes, kKind>(rest...);
 }
 
-FARSOLVE_VECTORIZED void compute_run(Kelvin kelvin, Vec source, int axis, Kind kind,
-                                     const FarField::Elements& __restrict elements,
-                                     FarField::Influences& __restrict out) {
-  if (kind == Kind::unloaded) return compute_kind<Kind::unloaded>(kelvin, source, axis, elements, out);
-  if (kind == Kind::free) return compute_kind<Kind::free>(kelvin, source, axis, elements, out);
-  compute_kind<Kind::any>(kelvin, source, axis, elements, out);
+FARSOLVE_VECTORIZED void compute_run(Kelvin kelvin, Vec source, int axis, double reach,
+                                     const Elements& __restrict elements, const Elements& next,
+                                     Influences& __restrict out) {
+  alignas(64) FarField::Numbers inverses;
+  out.has_near = invert_distances(source, elements, reach, inverses);
+  if (out.has_near) {
+    for (Index k = 0; k < FarField::kRun; ++k)
+      out.is_near[k] = norm(elements.centre[k] - source) < elements.far_from[k] ? 1 : 0;
+  }
+  const auto [has_supports, has_loads] = out.kind;
+  if (has_supports && has_loads)
+    return compute_kind<Kind{true, true}>(axis, kelvin, source, elements, inverses, next, out);
+  if (has_supports)
+    return compute_kind<Kind{true, false}>(axis, kelvin, source, elements, inverses, next, out);
+  if (has_loads) return compute_kind<Kind{false, true}>(axis, kelvin, source, elements, inverses, next, out);
+  compute_kind<Kind{}>(axis, kelvin, source, elements, inverses, next, out);
 }
 
 }  // namespace
 
 FarField::FarField(const Kelvin& kelvin, const std::vector<Element>& elements)
-    : kelvin_(kelvin), runs_(ceil_div(std::ssize(elements), kRun)), kinds_(runs_.size(), Kind::unloaded) {
+    : kelvin_(kelvin), runs_(ceil_div(std::ssize(elements), kRun)), outlines_(runs_.size()) {
   for (Index e = 0; const Element& element : elements) {
-    const bool is_loaded = element.given.x != 0 || element.given.y != 0 || element.given.z != 0;
-    kinds_[e / kRun] = std::max(kinds_[e / kRun], element.supported ? Kind::any
-                                                  : is_loaded       ? Kind::free
-                                                                    : Kind::unloaded);
+    Outline& outline = outlines_[e / kRun];
     Elements& run = runs_[e / kRun];
     const Index k = e++ % kRun;
     run.centre.set(k, element.centre), run.normal.set(k, element.normal), run.given.set(k, element.given);
     run.area[k] = element.area, run.far_from[k] = kFarDiameters * element.diameter;
     run.supported[k] = element.supported;
+    outline.kind.has_supports |= element.supported;
+    outline.kind.has_loads |= element.given.x != 0 || element.given.y != 0 || element.given.z != 0;
+    outline.far_from = std::max(outline.far_from, run.far_from[k]);
   }
 }
 
 void FarField::compute(Vec source, Index run, int axis, Influences& out) const {
-  // A large mesh outgrows the cache, and the processor does not foresee a run's twelve short arrays.
-  if (const Index next = run + 1; next < std::ssize(runs_)) {
-    const std::size_t used = kinds_[next] == Kind::unloaded ? offsetof(Elements, given) : sizeof(Elements);
-    for (std::size_t at = 0; at < used; at += 64)
-      __builtin_prefetch(reinterpret_cast<const char*>(&runs_[next]) + at);
-  }
-  compute_run(kelvin_, source, axis, kinds_[run], runs_[run], out);
+  out.kind = outlines_[run].kind;
+  compute_run(kelvin_, source, axis, outlines_[run].far_from, runs_[run],
+              runs_[std::min(run + 1, std::ssize(runs_) - 1)], out);
 }
 
 }  // namespace farsolve::examples::bem

@@ -46,28 +46,42 @@ class FarField {
 
     Numbers x, y, z;
   };
-  // What holds for all elements of a run. The plainer they are, the less there is to compute.
-  enum class Kind : char { unloaded, free, any };
-  struct Elements {
+  // Of a run. The plainer its elements are, the less there is to fetch and to compute.
+  struct Kind {
+    bool has_supports = false, has_loads = false;
+  };
+  struct alignas(64) Elements {
     Vecs centre, normal;
-    Numbers area, far_from;
+    Numbers area, supported;
     Vecs given;
-    Numbers supported;
+    Numbers far_from;
+  };
+  // Three numbers for each element, as in a row of A. One more may be read.
+  struct Triples {
+    [[gnu::always_inline]] Vec operator[](Index k) const { return {at[3 * k], at[3 * k + 1], at[3 * k + 2]}; }
+    [[gnu::always_inline]] void set(Index k, Vec v) {
+      at[3 * k] = v.x, at[3 * k + 1] = v.y, at[3 * k + 2] = v.z;
+    }
+
+    alignas(64) std::array<double, 3 * kRun + 1> at = {};
   };
   // On one of the source's three equations.
   struct Row {
-    [[gnu::always_inline]] void set(Index k, const Influence& all, int axis) {
-      block.set(k, all.block[axis]), given[k] = all.given[axis], h.set(k, all.h[axis]);
+    [[gnu::always_inline]] void set(Index k, const Influence& all, int axis, Kind kind) {
+      block.set(k, all.block[axis]);
+      if (kind.has_loads) given[k] = all.given[axis];
+      if (kind.has_supports) h.set(k, all.h[axis]);
     }
 
-    Vecs block;
-    Numbers given;
-    Vecs h;
+    Triples block;
+    Numbers given;  // if any is loaded. A zero of either sign would leave a sum as it is
+    Triples h;      // if any is supported. Otherwise it is the block
   };
   struct Influences {
     std::array<Row, 3> rows;
-    Numbers is_near;  // and so the rest means nothing
+    Numbers is_near;  // if it has any. The rest then means nothing for that element
     bool has_near;
+    Kind kind;
   };
   static constexpr int kAllAxes = -1;
 
@@ -77,9 +91,14 @@ class FarField {
   void compute(Vec source, Index run, int axis, Influences& out) const;
 
  private:
+  struct Outline {
+    Kind kind;
+    double far_from = 0;  // the largest
+  };
+
   Kelvin kelvin_;
   std::vector<Elements> runs_;
-  std::vector<Kind> kinds_;
+  std::vector<Outline> outlines_;
 };
 
 }  // namespace farsolve::examples::bem

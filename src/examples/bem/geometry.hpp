@@ -8,32 +8,38 @@ namespace farsolve::examples::bem {
 struct Vec {
   double x = 0, y = 0, z = 0;
 
-  double operator[](int axis) const { return axis == 0 ? x : axis == 1 ? y : z; }
+  [[gnu::always_inline]] double operator[](int axis) const { return axis == 0 ? x : axis == 1 ? y : z; }
 };
 
-inline Vec operator+(Vec a, Vec b) { return {a.x + b.x, a.y + b.y, a.z + b.z}; }
-inline Vec operator-(Vec a, Vec b) { return {a.x - b.x, a.y - b.y, a.z - b.z}; }
-inline Vec operator*(double s, Vec a) { return {s * a.x, s * a.y, s * a.z}; }
-inline Vec& operator+=(Vec& a, Vec b) { return a = a + b; }
-inline double dot(Vec a, Vec b) { return a.x * b.x + a.y * b.y + a.z * b.z; }
-inline Vec cross(Vec a, Vec b) {
+[[gnu::always_inline]] inline Vec operator+(Vec a, Vec b) { return {a.x + b.x, a.y + b.y, a.z + b.z}; }
+[[gnu::always_inline]] inline Vec operator-(Vec a, Vec b) { return {a.x - b.x, a.y - b.y, a.z - b.z}; }
+[[gnu::always_inline]] inline Vec operator*(double s, Vec a) { return {s * a.x, s * a.y, s * a.z}; }
+[[gnu::always_inline]] inline Vec& operator+=(Vec& a, Vec b) { return a = a + b; }
+[[gnu::always_inline]] inline double dot(Vec a, Vec b) { return a.x * b.x + a.y * b.y + a.z * b.z; }
+[[gnu::always_inline]] inline Vec cross(Vec a, Vec b) {
   return {a.y * b.z - a.z * b.y, a.z * b.x - a.x * b.z, a.x * b.y - a.y * b.x};
 }
-inline double norm(Vec a) { return std::sqrt(dot(a, a)); }
+[[gnu::always_inline]] inline double norm(Vec a) { return std::sqrt(dot(a, a)); }
 
 // A 3×3 matrix, by rows.
 struct Tensor {
   Vec x, y, z;
 
-  Vec operator[](int axis) const { return axis == 0 ? x : axis == 1 ? y : z; }
+  [[gnu::always_inline]] Vec operator[](int axis) const { return axis == 0 ? x : axis == 1 ? y : z; }
 };
 
-inline Tensor operator+(const Tensor& a, const Tensor& b) { return {a.x + b.x, a.y + b.y, a.z + b.z}; }
-inline Tensor operator*(double s, const Tensor& a) { return {s * a.x, s * a.y, s * a.z}; }
-inline Tensor& operator+=(Tensor& a, const Tensor& b) { return a = a + b; }
-inline Vec operator*(const Tensor& a, Vec v) { return {dot(a.x, v), dot(a.y, v), dot(a.z, v)}; }
-inline Tensor outer(Vec a, Vec b) { return {a.x * b, a.y * b, a.z * b}; }
-inline Tensor plus_identity(Tensor a, double s) {
+[[gnu::always_inline]] inline Tensor operator+(const Tensor& a, const Tensor& b) {
+  return {a.x + b.x, a.y + b.y, a.z + b.z};
+}
+[[gnu::always_inline]] inline Tensor operator*(double s, const Tensor& a) {
+  return {s * a.x, s * a.y, s * a.z};
+}
+[[gnu::always_inline]] inline Tensor& operator+=(Tensor& a, const Tensor& b) { return a = a + b; }
+[[gnu::always_inline]] inline Vec operator*(const Tensor& a, Vec v) {
+  return {dot(a.x, v), dot(a.y, v), dot(a.z, v)};
+}
+[[gnu::always_inline]] inline Tensor outer(Vec a, Vec b) { return {a.x * b, a.y * b, a.z * b}; }
+[[gnu::always_inline]] inline Tensor plus_identity(Tensor a, double s) {
   a.x.x += s;
   a.y.y += s;
   a.z.z += s;

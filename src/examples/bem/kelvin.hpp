@@ -22,7 +22,9 @@ class Kelvin {
 
   // U = ((3 − 4ν)·I + e⊗e) / (16πμ(1 − ν)·|r|), with e = r/|r|. Times `weight`.
   [[gnu::always_inline]] Tensor displacement(Vec r, double weight = 1) const {
-    const double inverse = 1 / norm(r);
+    return displacement(r, 1 / norm(r), weight);
+  }
+  [[gnu::always_inline]] Tensor displacement(Vec r, double inverse, double weight) const {
     const Vec e = inverse * r;
     const double scale = weight * displacement_scale_ * inverse;
     return plus_identity(outer(scale * e, e), scale * (3 - 4 * nu_));
@@ -30,7 +32,9 @@ class Kelvin {
 
   // T = −(e·n·((1 − 2ν)·I + 3·e⊗e) + (1 − 2ν)·(n⊗e − e⊗n)) / (8π(1 − ν)·|r|²). Times `weight`.
   [[gnu::always_inline]] Tensor traction(Vec r, Vec normal, double weight = 1) const {
-    const double inverse = 1 / norm(r);
+    return traction(r, 1 / norm(r), normal, weight);
+  }
+  [[gnu::always_inline]] Tensor traction(Vec r, double inverse, Vec normal, double weight) const {
     const Vec e = inverse * r;
     const double scale = -weight * traction_scale_ * inverse * inverse;
     const double slope = scale * dot(e, normal);

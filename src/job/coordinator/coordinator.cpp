@@ -140,7 +140,8 @@ class Coordinator {
     const auto may_hurry = [&] {
       return may_hurry_ && !carried_.fault && may_begin_in_haste(job_journal, services_.settings);
     };
-    carried_.exclusions.only = may_hurry() ? team_of(job, services_.directory) : std::set<std::string>();
+    carried_.exclusions.only =
+        may_hurry() && team_suffices_ ? team_of(job, services_.directory) : std::set<std::string>();
     if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal, may_hurry());
     if (job.state() != pb::RUNNING) return;
     const bool in_haste = may_hurry();
@@ -180,7 +181,7 @@ class Coordinator {
     WorkerGroup& worker_group = *responders;
     const bool has_guessed = !carried_.exclusions.only.empty() || worker_group.has_late_members();
     if (!carried_.exclusions.only.empty() && std::ranges::any_of(parts.value(), lacks_holder))
-      return give_up_haste();
+      return probe("solve.looked_beyond_team"), void(team_suffices_ = false);
     if (await_lost_parts(services_, job_journal, worker_group, carried_.exclusions, parts.value()) !=
         Wait::over)
       return;
@@ -212,10 +213,11 @@ class Coordinator {
       if (job_journal.attempt().method() == pb::DENSE) return job_journal.save();
     }
     keep_to_rounding(worker_group, fresh ? *fresh : job_journal.attempt());
-    worker_group.release_bystanders(input.keepers());
+    const bool dense = (fresh ? *fresh : job_journal.attempt()).method() == pb::DENSE;
+    // Any loss ends a dense epoch. A low-rank one turns to the other holder of what is late or lost.
+    worker_group.release_bystanders(dense ? input.keepers() : input.holders(), fresh.has_value());
     last_group_ = worker_group.names();
     const EpochContext context{services_, job_journal, worker_group, input, carried_};
-    const bool dense = (fresh ? *fresh : job_journal.attempt()).method() == pb::DENSE;
     auto run = dense ? DenseRun::begin(context, fresh) : low_rank::Run::begin(context, fresh);
     JobLog{job_id_, job_journal.epoch()}.info(
         "Attempt {}, {} workers, from step {} of {}: {} with panel width {}{}", job.attempts_size(),
@@ -226,6 +228,11 @@ class Coordinator {
                             job_journal.attempt().tolerance()),
         job_journal.attempt().panel_width(),
         job_journal.attempt().reused_factors() ? ", and an earlier job's factors" : "");
+    if (const Index single = input.parts_with_one_holder();
+        single > 0 && !dense && input.shape().is_coded()) {
+      JobLog{job_id_, job_journal.epoch()}.info("{} of {} strips have no second reader", single,
+                                                input.shape().parts());
+    }
     const EpochRun::Ending ending = run->run();
     if (const auto* const paces = std::get_if<Paces>(&ending)) return conclude(job_journal, *paces);
     if (const auto* const failure = std::get_if<AttemptFailure>(&ending))
@@ -410,6 +417,7 @@ class Coordinator {
   }
 
   void conclude(JobJournal& job_journal, const AttemptFailure& attempt_failure) {
+    if (attempt_failure.crowded && queue_for_memory(job_journal, attempt_failure.detail)) return;
     if (attempt_failure.passes) return set_aside(job_journal.job(), attempt_failure.detail);
     probe("solve.attempt_" + attempt_failure.outcome);
     JobLog{job_id_, job_journal.epoch()}.warn("The attempt was given up: {}", attempt_failure.detail);
@@ -426,6 +434,22 @@ class Coordinator {
     job_journal.save();
     if (attempt_failure.keeps_tiles)
       carried_.rhs.reset(), low_rank::Run::pass_on_tiles(job_journal, next_attempt(job_journal.job()));
+  }
+
+  // At its old place, so no later job passes it, and for more memory each time. So in the end it runs alone.
+  // Returns false if the queue would start it again at once.
+  static bool queue_for_memory(JobJournal& job_journal, const std::string& cause) {
+    pb::Job& job = job_journal.job();
+    if (job_journal.running_jobs().size() < 2 || job.crowded_out() >= scheduler::kMostCrowdedOut)
+      return false;
+    probe("solve.queued_again_for_memory");
+    JobLog{job.id(), job_journal.epoch()}.warn("Back in the queue, to reserve more memory: {}", cause);
+    job.set_crowded_out(job.crowded_out() + 1);
+    job.set_state(pb::QUEUED);
+    job.clear_reason();
+    job.mutable_progress()->clear_phase();
+    job_journal.save();
+    return true;
   }
 
   // At once, since every further epoch would take more memory, or more workers.
@@ -487,6 +511,7 @@ class Coordinator {
   std::shared_ptr<MatrixTurns::Ticket> turn_;
   bool may_go_alone_ = false;  // from its start until the first fault
   bool may_hurry_ = true;      // likewise, or until a guess has failed
+  bool team_suffices_ = true;  // until a part has been missed in it
   bool begun_ = false;
 };
 

@@ -7,6 +7,10 @@
 namespace farsolve::job {
 namespace {
 
+// A commit can be content with the parity of what two silent twins hold, and they are then not listed in the
+// team. A large team often has such a pair. So from one worker in so many on, an upload's solve calls all.
+constexpr Index kWorkersPerMemberOfLargeTeam = 4;
+
 bool hold_whole_factors(const Answers& answers, Index steps) {
   std::set<Index> panels, groups, patches;
   Index all_groups = 0, all_patches = 0;
@@ -45,7 +49,9 @@ std::set<std::string> team_of(const pb::Job& job, const Directory& directory) {
     };
     return std::ranges::any_of(directory.workers(), is_unable) ? std::set<std::string>() : team;
   }
-  if (job.affinity().team().empty()) return {};
+  const Index members = job.affinity().team_size();
+  const bool is_large = members * kWorkersPerMemberOfLargeTeam >= std::ssize(directory.workers());
+  if (members == 0 || (is_large && job.matrix_of().empty())) return {};
   team.insert(job.affinity().team().begin(), job.affinity().team().end());
   return team;
 }

@@ -4,8 +4,8 @@
 #include "job/group/worker_group.hpp"
 
 // An epoch may begin *in haste*: it calls only its job's team, and waits for no worker that others can stand
-// in for. That is only a guess that all is well. Where it fails, and after any fault, the next epoch calls
-// all workers and waits for each.
+// in for. That is only a guess that all is well. If a part lies outside the team, the next epoch calls all
+// workers. Where another guess fails, and after any fault, it also waits for each.
 namespace farsolve::job {
 
 // A low-rank attempt that is yet to begin, or has finished factors.

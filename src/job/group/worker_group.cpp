@@ -173,14 +173,14 @@ void WorkerGroup::bar(WorkerId worker) {
   barred_.insert(members_[worker].name);
 }
 
-void WorkerGroup::release_bystanders(const std::set<WorkerId>& readers) {
+void WorkerGroup::release_bystanders(const std::set<WorkerId>& readers, bool is_new) {
   const std::vector<lu::WorkerSlot> worker_slots = this->worker_slots();
   for (WorkerId worker = size() - 1; worker >= 0; --worker) {
     const wire::LowRankSurvivingState& held = surviving_[worker].low_rank();
     const bool has_part = worker_slots[worker].threads > 0 || !surviving_[worker].tiles().empty() ||
                           !held.panels().empty() || !held.columns().empty() ||
                           !held.group_factors().empty() || !held.patches().empty() ||
-                          readers.contains(worker) || was_late(worker);
+                          readers.contains(worker) || (was_late(worker) && !is_new);
     if (has_part || worker == peers_.self()) continue;
     probe("solve.released_bystander");
     members_.erase(members_.begin() + worker);
@@ -348,11 +348,12 @@ void WorkerGroup::relieve(WorkerId worker) {
   if (std::ranges::none_of(members_, takes_tiles)) exclusions_.crowded.clear();
 }
 
-void WorkerGroup::end_epoch(bool keep_tiles, bool solved) {
+void WorkerGroup::end_epoch(bool keep_tiles, bool solved, bool gives_way) {
   wire::EndEpoch request;
   request.set_epoch(epoch_);
   request.set_keep_tiles(keep_tiles);
   request.set_solved(solved);
+  request.set_gives_way(gives_way);
   for (WorkerId worker = 0; worker < size(); ++worker) peers_.tell(worker, request, {}, Priority::urgent);
 }
 

@@ -69,7 +69,8 @@ class WorkerGroup {
   // It gets no new work in this epoch, but for reading its parts.
   void spare(WorkerId worker) { members_[worker].draining = true; }
   // Lets go of those that get no tiles, have none and are not `readers`, so that their faults end no epoch.
-  void release_bystanders(const std::set<WorkerId>& readers);
+  // Late ones may have tiles, unless the attempt `is_new`.
+  void release_bystanders(const std::set<WorkerId>& readers, bool is_new);
 
   Index size() const { return std::ssize(members_); }
   WorkerId self() const { return peers_.self(); }
@@ -102,7 +103,7 @@ class WorkerGroup {
 
   // The worker had neither memory nor disk for the tiles that it was given.
   void relieve(WorkerId worker);
-  void end_epoch(bool keep_tiles, bool solved);
+  void end_epoch(bool keep_tiles, bool solved, bool gives_way);
 
  private:
   WorkerGroup(const Services& services, Epoch epoch, Exclusions& exclusions,

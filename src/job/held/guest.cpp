@@ -137,7 +137,7 @@ void Guest::run_epoch(pb::Job guest) {
   worker_group->confine_to({job.allocation().begin(), job.allocation().end()});
   spare_late_members(*worker_group);
   keep_to_rounding(*worker_group, job_journal.attempt());
-  worker_group->release_bystanders(input.keepers());
+  worker_group->release_bystanders(input.keepers(), /*is_new=*/false);
   if (job_journal.attempt().has_borrowed()) leaves_at_ = now() + kLongestStayIfCorrected;
 
   const EpochContext context{services_, job_journal, *worker_group, input, carried};

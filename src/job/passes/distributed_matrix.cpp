@@ -20,9 +20,11 @@ using numeric::View;
 
 // When a pass fails, the coordinator gets this long to give up the worker that is to blame.
 constexpr Seconds kTimeToGiveUp{1};
+// If nobody is, a connection has broken, and the pass is repeated. A dead link needs a new epoch.
+constexpr Index kMostBreaks = 3;
 // See sum_over_rows().
 constexpr Seconds kSilent{0.1}, kLongestRestarting{0.7};
-constexpr Bytes kReadInAPause = 512 * kMiB;  // a twin decodes a strip twice for its scales
+constexpr Bytes kReadInAPause = 512 * kMiB;
 // Of the median pace. With fewer readers, the others would have too much to read from their disks.
 constexpr double kSlowPace = 0.7;
 constexpr Index kFewestToRelieveSome = 48;
@@ -39,6 +41,15 @@ void spread(const Buffer& results, Bytes size, const matrix::Division& division,
             const Buffer& all) {
   for (Index i = 0; i < results.size() / size; ++i)
     std::copy_n(results.data() + i * size, size, all.data() + division.member(first + i) * size);
+}
+
+// Returns false if it is to be repeated.
+bool try_pass(const std::function<void()>& pass, Index& breaks) {
+  const Status status = capture(pass);
+  if (status) return true;
+  sleep_for(kTimeToGiveUp);
+  if (status.error().code != Code::unavailable || ++breaks > kMostBreaks) status.value();
+  return probe("solve.repeated_broken_pass"), false;
 }
 
 }  // namespace
@@ -152,16 +163,15 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
   std::optional<Buffer> narrow;
   wire::ReadParts common;
   common.set_task(task);
-  const bool is_product = task == wire::ReadParts::MULTIPLY || task == wire::ReadParts::MULTIPLY_SIGNED ||
-                          task == wire::ReadParts::MULTIPLY_DOUBLED || task == wire::ReadParts::MULTIPLY_NEAR;
+  const std::optional<Summation> summation = summation_of(task);
+  const bool is_product = summation.has_value(), is_light = is_product && is_by_factors(*summation);
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
   // A copy, since it may be replaced while it waits.
-  if (const auto convene = convene_; is_product && convene)
-    *common.mutable_company() = convene(task == wire::ReadParts::MULTIPLY_NEAR);
-  const bool is_shared =
-      twins_share_ && (task == wire::ReadParts::MULTIPLY || task == wire::ReadParts::MULTIPLY_NEAR) &&
-      !common.has_company() && shared.size() <= matrix::kMostSharedColumns * shape_.row_size() &&
-      matrix::blocks_of(decode(parts_[0].block)).size() > 1;
+  if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene(is_light);
+  const bool is_shared = twins_share_ && (summation == Summation::working || is_light) &&
+                         !common.has_company() &&
+                         shared.size() <= matrix::kMostSharedColumns * shape_.row_size() &&
+                         matrix::blocks_of(decode(parts_[0].block)).size() > 1;
   if (is_shared) common.set_sharing(wire::ReadParts::FORWARDS);
   std::map<Index, WorkerId> taken_over;
   const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
@@ -229,20 +239,16 @@ std::set<WorkerId> DistributedMatrix::dispensable_among_silent() const {
   return silent;
 }
 
-// The sums are added up on their way, so a pass that loses a worker begins again without it. So does one
+// The sums are added up on their way, so a pass that loses a worker or a connection begins again. So does one
 // that `may_pass_silent` workers by, early on, unless a twin would take longer than a pause does.
 void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& run, bool may_pass_silent) {
   may_pass_silent &= shape_.n * shape_.n * entry_bytes(shape_.dtype) <= kReadInAPause * peers_.size();
   const Instant last_restart = now() + kLongestRestarting;
   std::set<WorkerId> silent;
+  Index breaks = 0;
   for (bool done = false; !done;) {
     const Deal deal = deal_without(silent);
-    const auto add_up = [&] {
-      const Status status = capture([&] { run(deal); });
-      if (!status) sleep_for(kTimeToGiveUp);
-      status.value();
-      done = true;
-    };
+    const auto add_up = [&] { done = try_pass([&] { run(deal); }, breaks); };
     const auto await_silence = [&] {
       for (sleep_for(kSilent); may_pass_silent && now() < last_restart; sleep_for(kSilent / 2)) {
         if (!std::ranges::includes(silent, dispensable_among_silent()))
@@ -276,7 +282,7 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
     const auto read = [&](Index i) {
       wire::ReadParts request;
       request.set_task(summation == Summation::doubled ? wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED
-                       : summation == Summation::near  ? wire::ReadParts::MULTIPLY_ADJOINT_NEAR
+                       : is_by_factors(summation)      ? wire::ReadParts::MULTIPLY_ADJOINT_NEAR
                                                        : wire::ReadParts::MULTIPLY_ADJOINT);
       request.set_columns(y.cols);
       for (const PlacedPart* part : deal.at(readers[i])) *request.add_parts() = part->block;
@@ -302,9 +308,11 @@ Buffer DistributedMatrix::read_all_parts(wire::ReadParts::Task task, const Buffe
                                          Bytes result_row_size) {
   return survey(wire::ReadParts::Task_Name(task), shared, [&] {
     const Buffer all = Buffer::allocate(shape_.n * result_row_size);
-    read_parts(task, shared, result_row_size, [&](Index part, const Buffer& result) {
+    const auto take = [&](Index part, const Buffer& result) {
       spread(result, result_row_size, shape_.rows, shape_.start(part), all);
-    });
+    };
+    for (Index breaks = 0; !try_pass([&] { read_parts(task, shared, result_row_size, take); }, breaks);)
+      continue;
     return all;
   });
 }
@@ -314,7 +322,7 @@ numeric::Equilibrations DistributedMatrix::equilibrate() {
     numeric::Equilibrations both(0);
     sum_over_rows(
         [&](const Deal& deal) { both = sum_scales(peers_, stream_.epoch, ++passes_, shape_.n, deal); },
-        /*may_pass_silent=*/true);
+        /*may_pass_silent=*/!shape_.is_coded());
     return both.encode(0, shape_.n);
   });
   return numeric::Equilibrations::decode(shape_.n, encoded);
@@ -337,7 +345,7 @@ wire::InputPass DistributedMatrix::request_for(wire::InputPass::Task task, const
   for (const auto& [worker, parts] : deal) {
     request.add_workers(worker);
     for (const PlacedPart* part : parts) {
-      if (part->readers[0] == worker) continue;
+      if (part->planned_for == worker) continue;
       wire::PlacedParts::Part& orphan = *request.mutable_orphans()->add_parts();
       *orphan.mutable_block() = part->block;
       orphan.add_readers(worker);
@@ -395,11 +403,8 @@ numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summ
   const auto take = [&](Index part, const Buffer& result) {
     place_rows(unpack<E>(result, shape_.rows_in(part), x.cols, summation), products, shape_.rows_of(part));
   };
-  read_parts(doubled                           ? wire::ReadParts::MULTIPLY_DOUBLED
-             : summation == Summation::working ? wire::ReadParts::MULTIPLY
-             : summation == Summation::near    ? wire::ReadParts::MULTIPLY_NEAR
-                                               : wire::ReadParts::MULTIPLY_SIGNED,
-             by_positions(x, shape_.cols).buffer(), x.cols * bytes_per_sum<E>(summation), take);
+  read_parts(kProductTasks.at(std::size_t(summation)), by_positions(x, shape_.cols).buffer(),
+             x.cols * bytes_per_sum<E>(summation), take);
   return products;
 }
 

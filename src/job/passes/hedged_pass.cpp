@@ -8,17 +8,6 @@
 namespace farsolve::job {
 namespace {
 
-// Readers are late after so many times as long as it took until only one part in so many was open, and a
-// little more.
-struct Lateness {
-  Index parts_per_open;
-  double factor;
-  Seconds margin;
-};
-using Rules = std::span<const Lateness>;
-constexpr Lateness kAlone[]{{2, 1.5, Seconds(0.1)}, {8, 1.1, Seconds(0.06)}};
-// If all of a company turned to many other copies, the reading from disk would make yet more readers late.
-constexpr Lateness kInCompany[]{{2, 2, Seconds(0.5)}, {8, 1.25, Seconds(0.2)}, {20, 1.05, Seconds(0.2)}};
 // Of the pass so far: how long a substitute waits for the next of a company.
 constexpr double kWaitAtSubstitute = 0.05;
 // Few, since the late reader may answer at any moment. But a company asks for all at once, so that one
@@ -68,19 +57,17 @@ class HedgedPass {
     if (kAsksTwinsAtOnce || is_shared()) ask(deal(true));
 
     std::optional<Seconds> for_half;
-    for (std::optional<Instant> late_at;; news_ = false) {
-      const bool early = late_at && now() < *late_at;
-      changed_.wait_for(early ? *late_at - now() : kUntilDone, [this] { return news_; });
+    Lateness lateness(std::ssize(parts_),
+                      common_.has_company() ? Lateness::Rules(Lateness::kInCompany) : Lateness::kAlone);
+    for (;; news_ = false) {
+      changed_.wait_for(lateness.is_due() ? kUntilDone : std::min(lateness.until_due(), kUntilDone),
+                        [this] { return news_; });
       status_.value();
       if (!for_half && 2 * open_.size() <= parts_.size()) for_half = now() - began_;
       if (open_.empty()) return dismiss_late_readers(), explain(*for_half, now() - began_);
-      for (const Lateness& rule : common_.has_company() ? Rules(kInCompany) : Rules(kAlone)) {
-        const Instant due = began_ + rule.factor * (now() - began_) + rule.margin;
-        if (std::ssize(open_) * rule.parts_per_open <= std::ssize(parts_))
-          late_at = std::min(due, late_at.value_or(due));
-      }
+      lateness.note_open(std::ssize(open_));
       // To look at every open part after every answer would take a good part of a large pass.
-      const bool late = late_at && now() >= *late_at;
+      const bool late = lateness.is_due();
       for (WorkerId worker = 0; late && worker < peers_.size(); ++worker) {
         if (calls_to_[worker] > 0 && !is_out(worker)) peers_.probe(worker, kSilent);
       }

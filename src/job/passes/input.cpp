@@ -110,6 +110,17 @@ std::set<WorkerId> Input::keepers() const {
   return keepers;
 }
 
+std::set<WorkerId> Input::holders() const {
+  std::set<WorkerId> all;
+  for (const wire::StoredBlock& part : parts_)
+    std::ranges::copy(holders_of(part), std::inserter(all, all.end()));
+  return all;
+}
+
+Index Input::parts_with_one_holder() const {
+  return std::ranges::count_if(parts_, [this](const auto& part) { return holders_of(part).size() < 2; });
+}
+
 // A strip has many of the layout's parts. If they took their turns in a row, its site would soon be ahead.
 lu::Layout Input::deal_rows(lu::Grid& grid, Index panel_width, Index rows_per_part,
                             bool expects_pauses) const {
@@ -154,7 +165,7 @@ std::vector<std::vector<wire::StoredBlock>> Input::readers() const {
   });
 }
 
-std::vector<matrix::Part> Input::sample(Index count, double place) const {
+std::vector<matrix::Part> Input::sample(Index count, double place, Index turn) const {
   count = std::min(count, std::ssize(parts_));
   const Index last_first = std::ssize(parts_) - count;
   const auto wanted = Index(place * double(last_first));
@@ -162,6 +173,7 @@ std::vector<matrix::Part> Input::sample(Index count, double place) const {
   while (first < last_first && std::ranges::count(holders_of(parts_[first]), worker_group_.self()) == 0)
     ++first;
   if (first == last_first) first = wanted;
+  first = (first + turn * count) % (last_first + 1);
   std::vector<matrix::Part> parts;
   for (const wire::StoredBlock& part : std::span(parts_).subspan(first, count)) {
     std::vector<std::string>& holders = parts.emplace_back(decode(part)).holders;
@@ -188,12 +200,8 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal(
   std::vector<wire::StoredBlock> by_size = parts_;
   std::ranges::stable_sort(by_size, std::greater{}, size_of);
   std::vector<double> dealt(members.size());
-  if (shape_.is_coded()) {  // only its team can read it
-    std::set<WorkerId> team;
-    for (const wire::StoredBlock& part : parts_)
-      std::ranges::copy(holders_of(part), std::inserter(team, team.end()));
-    workers = std::clamp<Index>(std::ssize(team), 1, workers);
-  }
+  // Only its team can read it.
+  if (shape_.is_coded()) workers = std::clamp<Index>(std::ssize(holders()), 1, workers);
   for (const wire::StoredBlock& part : by_size) {
     std::vector<WorkerId> candidates = holders_of(part);
     const bool only_parity = candidates.empty();

@@ -29,6 +29,9 @@ class Input {
   const pb::PatchHolders& patch_holders() const { return patch_holders_; }
   // Workers that have a copy of every part between them, as near to the tiles as can be.
   std::set<WorkerId> keepers() const;
+  // All that have a copy of some part.
+  std::set<WorkerId> holders() const;
+  Index parts_with_one_holder() const;  // or none
   // Gives the rows, by their positions, to row groups in the sites that store them.
   lu::Layout deal_rows(lu::Grid& grid, Index panel_width, Index rows_per_part, bool expects_pauses) const;
   // For each worker, the parts that it is to read: those on its own disk, for tiles in its own site, if it
@@ -38,7 +41,8 @@ class Input {
   // The same for a method whose tiles are not near their rows: the home copies, if it can be.
   std::vector<std::vector<wire::StoredBlock>> readers() const;
   // So many consecutive parts from a place between 0 and 1, beginning with one of this worker's if it can.
-  std::vector<matrix::Part> sample(Index count, double place) const;
+  // Each further `turn` gives those that follow.
+  std::vector<matrix::Part> sample(Index count, double place, Index turn = 0) const;
 
  private:
   // Evenly over so many workers. `is_near` says which holders of a part are best.

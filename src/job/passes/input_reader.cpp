@@ -3,9 +3,11 @@
 #include <cmath>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "core/validation.hpp"
 #include "job/passes/reading_pace.hpp"
+#include "job/protocol/packed_products.hpp"
 #include "matrix/largest_entries.hpp"
 #include "matrix/near_products.hpp"
 #include "matrix/part_products.hpp"
@@ -187,11 +189,7 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
                                            const wire::ReadParts& request) {
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
   const numeric::Scaling scaling = stored_scaling();
-  using numeric::Summation;
-  const Summation summation = request.task() == wire::ReadParts::MULTIPLY_DOUBLED  ? Summation::doubled
-                              : request.task() == wire::ReadParts::MULTIPLY_SIGNED ? Summation::only_signed
-                              : request.task() == wire::ReadParts::MULTIPLY_NEAR   ? Summation::near
-                                                                                   : Summation::working;
+  const numeric::Summation summation = summation_of(request.task()).value();
   if (x.cols > numeric::kFewColumns || request.has_company() ||
       matrix::SharedScan::has_own_kernel(summation)) {
     const wire::Company& company = request.company();
@@ -208,8 +206,8 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
 template <numeric::Entry E>
 InputReader::Results InputReader::multiply_with_twins(const matrix::Rows& rows, const Buffer& x_bytes,
                                                       const wire::ReadParts& request) {
-  const bool is_near = request.task() == wire::ReadParts::MULTIPLY_NEAR;
-  validate((is_near || request.task() == wire::ReadParts::MULTIPLY) &&
+  const numeric::Summation summation = summation_of(request.task()).value();
+  validate((is_by_factors(summation) || summation == numeric::Summation::working) &&
                request.shared().stream() == kCoordinatorsStream,
            "twins share the coordinator's products");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
@@ -226,9 +224,8 @@ InputReader::Results InputReader::multiply_with_twins(const matrix::Rows& rows, 
           peers_.tell(other, message, sums, Priority::bulk);
       }
     };
-    results[part.index] = shares_.multiply<E>(
-        rows, part, scaling, x, is_near ? numeric::Summation::near : numeric::Summation::working,
-        request.shared().pass(), request.sharing() == wire::ReadParts::BACKWARDS, tell);
+    results[part.index] = shares_.multiply<E>(rows, part, scaling, x, summation, request.shared().pass(),
+                                              request.sharing() == wire::ReadParts::BACKWARDS, tell);
   });
   return results;
 }
@@ -289,8 +286,12 @@ With<wire::InputRead> InputReader::measure_columns(const wire::InputPass& reques
   return found;
 }
 
+// An orphan may be in this worker's plan, and have been dealt to another since.
 matrix::Rows InputReader::rows_with(const wire::PlacedParts& orphans) const {
+  std::set<Index> dealt_anew;
+  for (const auto& orphan : orphans.parts()) dealt_anew.insert(orphan.block().index());
   std::vector<matrix::Part> parts = rows_.parts();
+  std::erase_if(parts, [&](const matrix::Part& part) { return dealt_anew.contains(part.index); });
   for (const auto& orphan : orphans.parts()) {
     if (std::ranges::count(orphan.readers(), peers_.self()) > 0) parts.push_back(decode(orphan.block()));
   }

@@ -51,7 +51,8 @@ std::shared_ptr<const matrix::Source> open_uploaded(const Services& services, ma
     return matrix::stored_source(services.store, std::move(shape), std::move(find_holders));
   const auto cut = matrix::read_cut(services.store, shape.bucket, stored.coding(), shape.n, shape.dtype);
   return matrix::coded_source(services.store, {shape.bucket, *cut}, cut,
-                              services.directory.self().memory / kMemoryPerRoom, std::move(find_holders));
+                              services.directory.self().memory / kMemoryPerRoom, std::move(find_holders),
+                              &services.spare_memory);
 }
 
 }  // namespace

@@ -11,7 +11,11 @@ using numeric::Equilibrations;
 
 constexpr Index kColumnsPerSum = 1'000'000;  // over all workers
 constexpr Index kStandIns = 2;
-constexpr Patience kPatience{Seconds(0.2)}, kWithHolder{kPatience.quiet, Seconds(3)};
+constexpr Seconds kQuiet{0.2};
+// With a holder, if most others are as slow. A twin only makes a survey that it had begun anyway.
+constexpr Seconds kLongestWithHolder{10};
+// A worker that has not heard of its share by then has lost that request.
+constexpr Seconds kLostRequest{10};
 
 // A worker sends a message for each, so there are few even among a thousand.
 Index slices_for(Index n, Index workers) {
@@ -75,17 +79,20 @@ Equilibrations sum_scales(Peers& peers, Epoch epoch, Index pass, Index n, const 
   std::ranges::rotate(workers, std::ranges::find(workers, peers.self()));
   const std::vector<Share> shares =
       is_coded ? shares_of_strips(deal, peers) : shares_of_raw_parts(deal, peers.size());
+  // A holder that fails is passed by, as one that is late is.
   const auto find = [&](Index i) {
-    const Index holders = std::ssize(shares[i].workers);
-    for_each_index(holders, holders, [&](Index k) {
+    Index left = std::ssize(shares[i].workers);
+    for_each_index(left, left, [&](Index k) {
       wire::FindScales request = shares[i].request;
       request.set_epoch(epoch), request.set_pass(pass), request.set_slices(slices);
       request.set_share(i), request.set_stands_in(k > 0);
-      peers.call<wire::Done>(shares[i].workers[k], request).value();
+      const auto found = peers.call<wire::Done>(shares[i].workers[k], request);
+      if (!found && (found.error().code != Code::unavailable || --left == 0)) found.value();
     }).value();
   };
   Equilibrations all(n);
   Semaphore adding(1);
+  Lateness lateness(slices, Lateness::kInCompany);
   const auto add_up = [&](Index slice) {
     wire::GetScales request;
     request.set_epoch(epoch), request.set_pass(pass), request.set_slices(slices), request.set_slice(slice);
@@ -94,9 +101,10 @@ Equilibrations sum_scales(Peers& peers, Epoch epoch, Index pass, Index n, const 
     std::vector<Candidate> adders;
     for (Index i = 0; i <= kStandIns; ++i)
       adders.push_back({workers[(start_of(slice, slices, count) + i) % count],
-                        slices > 1 && i == 1 ? kAtOnce : kPatience});
+                        slices > 1 && i == 1 ? kAtOnce : Patience{kQuiet, kUntilDone, &lateness}});
     const auto ask = [&](WorkerId adder) { return peers.call<wire::Done>(adder, request)->payload; };
     const Buffer sum = peers.ask_any(adders, ask).value();
+    lateness.note_answer();
     const Index first = start_of(slice, slices, n), end = start_of(slice + 1, slices, n);
     const auto turn = adding.acquire();
     offload(Lane::io, [&] { all.add(Equilibrations::decode(end - first, sum), first); });
@@ -129,7 +137,7 @@ void ScaleSums::make_slices(Share& share) {
   const Equilibrations found = surveys_.equilibrate(rows_.others(decode(request.parts())), marks);
   rows_.source().vouch();
   std::vector<Buffer> slices;
-  offload(Lane::compute, [&] {
+  offload(Lane::step, [&] {
     for (Index i = 0; i < count; ++i)
       slices.push_back(found.encode(start_of(i, count, n), start_of(i + 1, count, n)));
   });
@@ -141,10 +149,10 @@ Buffer ScaleSums::serve(const wire::GetScales& request) {
                request.shares_size() <= peers_.size() + rows_.shape().parts(),
            "the scales have slices and shares");
   if (!request.shares().empty()) return add_up(request);
-  found_.wait([&] {
-    return pass_ > request.pass() || (pass_ == request.pass() && shares_.contains(request.share()));
-  });
-  if (pass_ > request.pass()) throw Failure(error(Code::unavailable, "pass {} is over", request.pass()));
+  const auto knows_share = [&] { return pass_ == request.pass() && shares_.contains(request.share()); };
+  found_.wait_for(kLostRequest, [&] { return pass_ > request.pass() || knows_share(); });
+  if (!knows_share())
+    throw Failure(error(Code::unavailable, "pass {} is over, or its request was lost", request.pass()));
   const std::shared_ptr<Share> share = shares_.at(request.share());
   validate(request.slices() == share->request.slices(), "a pass has one number of slices");
   make_slices(*share);
@@ -160,16 +168,18 @@ Buffer ScaleSums::add_up(const wire::GetScales& request) {
   Equilibrations sum(width);
   std::vector<Buffer> arrived;
   Semaphore adding(1);
+  Lateness lateness(count, Lateness::kInCompany);
   for_each_index(count, count, [&](Index i) {
     const auto& workers = request.shares(int(i)).workers();
     validate(!workers.empty() && all_below(workers, peers_.size()), "a share is with peers");
     wire::GetScales of_one = plain;
     of_one.set_share(i);
     std::vector<Candidate> holders;
-    for (const WorkerId worker : workers) holders.push_back({worker, kWithHolder});
+    for (const WorkerId worker : workers)
+      holders.push_back({worker, {kQuiet, kLongestWithHolder, &lateness}});
     const auto ask = [&](WorkerId worker) { return peers_.call<wire::Done>(worker, of_one)->payload; };
     const Buffer slice = holders.size() == 1 ? ask(workers[0]) : peers_.ask_any(holders, ask).value();
-    arrived.push_back(slice);
+    arrived.push_back(slice), lateness.note_answer();
     const auto turn = adding.acquire();
     if (const std::vector<Buffer> some = std::exchange(arrived, {}); !some.empty()) {
       offload(Lane::io, [&] {

@@ -17,6 +17,7 @@ struct AttemptFailure {
   bool final = false;        // no other attempt could do better
   bool passes = false;       // the attempt is not to blame, and has no outcome: it goes on later
   bool keeps_tiles = false;  // the next attempt may start from this one's compressed matrix
+  bool crowded = false;      // it passes, once other jobs have left it more memory
 };
 
 // Whether the workers may multiply in split bf16, with twelve times FP32's error.

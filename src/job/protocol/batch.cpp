@@ -131,7 +131,7 @@ RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, R
   numeric::Multiply<E> exactly = system.multiply, nearly = system.multiply;
   solves.watch(system.solve), near.watch(nearly), passes.watch(exactly), arithmetic.watch(system.compute);
   system.multiply = [&](numeric::View<const E> x, numeric::Summation summation) {
-    return (summation == numeric::Summation::near ? nearly : exactly)(x, summation);
+    return (is_by_factors(summation) ? nearly : exactly)(x, summation);
   };
   if (system.fine) products.watch(system.fine->multiply);
   const Instant began = now();

@@ -1,11 +1,24 @@
 #pragma once
 
+#include "job/protocol/wire.hpp"
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/system/products.hpp"
 
 // Products as they are sent: the signed sums, and then the absolute sums and the remainders, if there are
 // any.
 namespace farsolve::job {
+
+// By numeric::Summation.
+inline constexpr std::array kProductTasks{wire::ReadParts::MULTIPLY, wire::ReadParts::MULTIPLY_DOUBLED,
+                                          wire::ReadParts::MULTIPLY_SIGNED, wire::ReadParts::MULTIPLY_NEAR,
+                                          wire::ReadParts::MULTIPLY_COARSE};
+
+// Nothing unless the task is a product with A itself.
+inline std::optional<numeric::Summation> summation_of(wire::ReadParts::Task task) {
+  const auto found = std::ranges::find(kProductTasks, task);
+  if (found == kProductTasks.end()) return std::nullopt;
+  return numeric::Summation(found - kProductTasks.begin());
+}
 
 template <numeric::Entry E>
 Bytes bytes_per_sum(numeric::Summation summation) {

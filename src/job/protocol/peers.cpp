@@ -30,6 +30,7 @@ class Asking {
       if (std::ranges::all_of(calls_, [this](const Call& call) { return is_over(call); })) break;
       if (look > Seconds(0)) watch(look);
       ask_those_due();
+      for (Call& call : calls_) call.is_first |= call.asked && look == Seconds(0);
       look = std::clamp(std::max<Seconds>(patience_ / kLooksInPatience, (now() - began) / kLooksInWait),
                         kShortestLook, kLongestLook);
       const Instant due = now() + look;
@@ -43,13 +44,15 @@ class Asking {
  private:
   struct Call : Candidate {
     std::optional<Instant> asked = {};
+    bool is_first = false;  // it was asked at the start
     bool failed = false;
   };
 
   bool is_over(const Call& call) const { return call.failed || peers_.is_lost(call.worker); }
   bool is_passed(const Call& call, Patience patience) const {
     return is_over(call) || peers_.silence(call.worker) >= patience.quiet ||
-           (call.asked && now() - *call.asked >= patience.longest);
+           (call.asked && now() - *call.asked >= patience.longest) ||
+           (call.is_first && patience.lateness && patience.lateness->is_due());
   }
 
   // Nobody is pinged once all have been asked.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/runtime/rpc.hpp"
+#include "job/protocol/lateness.hpp"
 #include "job/protocol/liveness.hpp"
 #include "job/protocol/wire.hpp"
 #include "lu/dense/layout/placement.hpp"
@@ -26,6 +27,8 @@ inline Seconds poll_interval(Index worker_group) {
 struct Patience {
   Seconds quiet;                 // with a worker that answers no ping
   Seconds longest = kUntilDone;  // with one that does
+  // Or until the calls that set out with this one show it to be late. A second candidate has `longest`.
+  const Lateness* lateness = nullptr;
 };
 
 inline constexpr Patience kAtOnce{};
@@ -90,8 +93,8 @@ class Peers {
   }
 
   // Runs `body` for the candidates in turn, until one returns. A busy worker answers pings, so a queue causes
-  // no duplicate work, and nobody need know how long the work takes. Fails as the last does once all have
-  // failed or are lost, and at once with a conflict.
+  // no duplicate work until it is late, and nobody need know how long the work takes. Fails as the last does
+  // once all have failed or are lost, and at once with a conflict.
   Result<Buffer> ask_any(std::span<const Candidate> candidates, const std::function<Buffer(WorkerId)>& body);
   Result<Buffer> ask_any(std::span<const WorkerId> workers, Patience patience,
                          const std::function<Buffer(WorkerId)>& body);

@@ -7,6 +7,10 @@
 #include "core/runtime/rpc.hpp"
 #include "store/store.hpp"
 
+namespace farsolve {
+class SpareMemory;
+}  // namespace farsolve
+
 namespace farsolve::matrix {
 class Models;
 class PatchReader;
@@ -30,6 +34,7 @@ struct Services {
   const Settings& settings;
   UtilisationMeter& utilisations;
   RefinementMemory& refinement_memory;
+  SpareMemory& spare_memory;
   matrix::Surveys& surveys;
   matrix::Models& models;
   matrix::PatchReader& patch_reader;

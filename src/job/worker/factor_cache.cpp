@@ -3,6 +3,7 @@
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "job/worker/session/process_memory.hpp"
 #include "scheduler/cost_model.hpp"
 #include "scheduler/memory_model.hpp"
 
@@ -13,6 +14,10 @@ namespace {
 // low-rank factors lie on few workers, and stay whenever they fit. Those of pinned matrices may fill half of
 // it.
 constexpr Bytes kCacheAllowance = 96 * kMiB;
+// A job's messages and kernels take hundreds of MB within a second, and ask nobody for room (journal/4460).
+constexpr Index kMemoryPerHeadroom = 3;
+// Caches under this part of the memory are not worth dropping for that.
+constexpr Index kMemoryPerFewCaches = 16;
 
 FactorCache::Need need_of(const Factors& factors, const wire::Prepare& plan) {
   const lu::Layout& layout = factors.shard.layout;
@@ -35,6 +40,10 @@ bool is_kept_for_another(const HeldFactors& factors, const std::string& job_id) 
   return dense && dense->set_aside && dense->job_id != job_id;
 }
 
+bool are_peers(const HeldFactors& one, const HeldFactors& other) {
+  return one.attempt.method() == pb::LOW_RANK && other.attempt.method() == pb::LOW_RANK;
+}
+
 }  // namespace
 
 wire::FoundFactors FactorCache::find_finished(const wire::FindFactors& request) const {
@@ -52,7 +61,7 @@ wire::FoundFactors FactorCache::find_finished(const wire::FindFactors& request) 
 }
 
 template <class Kind, class Plan>
-std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<FactorsId>& running, Bytes memory,
+std::shared_ptr<Kind> FactorCache::take(const Plan& plan, Bytes memory,
                                         const std::function<std::shared_ptr<Kind>()>& make,
                                         const std::function<Need(const Kind&)>& size_of) {
   const FactorsId id = plan.attempt().factors();
@@ -71,7 +80,7 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<Factors
   const Need need = size_of(*factors);
   factors->planned_bytes = need.factors + need.beside - scheduler::kFixedWorkingMemory +
                            factors->model_bytes - scheduler::memory_of(plan.source().matrix().computed(), 0);
-  make_room(*factors, need, running, memory);
+  make_room(*factors, need, memory);
   factors->matrix_bucket = plan.matrix_bucket();
   factors->wanted = true;
   factors->pinned |= plan.source().pinned();
@@ -81,12 +90,11 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<Factors
   return {factors.get(), [factors](Kind*) { factors->in_use = false; }};
 }
 
-std::shared_ptr<Factors> FactorCache::take(const wire::Prepare& plan, const std::set<FactorsId>& running,
-                                           Bytes memory) {
+std::shared_ptr<Factors> FactorCache::take(const wire::Prepare& plan, Bytes memory) {
   const auto make = [&] {
     return std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
   };
-  const auto taken = take<Factors>(plan, running, memory, make, [&](const Factors& factors) {
+  const auto taken = take<Factors>(plan, memory, make, [&](const Factors& factors) {
     validate(encode(factors.shard.layout).SerializeAsString() == plan.layout().SerializeAsString(),
              "an attempt keeps its layout");
     return need_of(factors, plan);
@@ -100,8 +108,7 @@ std::shared_ptr<Factors> FactorCache::take(const wire::Prepare& plan, const std:
 }
 
 // The most that it needs is for its share of the rows, while they wait to be compressed.
-std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank& plan,
-                                                     const std::set<FactorsId>& running, Bytes memory) {
+std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank& plan, Bytes memory) {
   validate(is_below(plan.n(), kMaxOrder + 1) && plan.worker_group_size() > 0,
            "a plan has a matrix and a worker group");
   const auto make = [&] {
@@ -115,10 +122,17 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
     const Bytes size = factors.memory_while_factoring();
     return Need{size, scheduler::working_memory(size)};
   };
-  const auto taken = take<low_rank::Factors>(plan, running, memory, make, need);
+  const auto taken = take<low_rank::Factors>(plan, memory, make, need);
   // Ranks are not known beforehand, so the caches that seemed to fit may have to go after all.
-  taken->drop_a_cache = [this, running, since = now()] { return drop_oldest_cache(running, since); };
-  // Those of a neighbour that has ended meanwhile, or is set aside, can be dropped only by the next epoch.
+  taken->drop_a_cache = [this] { return drop_oldest_cache() || spare_memory_.reclaim(); };
+  taken->peers_bytes = [this, own = taken.get()] {
+    Bytes sum = 0;
+    for (const auto& [id, other] : factors_) {
+      if (other.get() != own && other->in_use && are_peers(*own, *other)) sum += other->memory_at_rest();
+    }
+    return sum;
+  };
+  // Dense tiles that are set aside can be saved and dropped only by the next epoch.
   taken->has_neighbours = [this, own = taken.get()] {
     return std::ranges::any_of(factors_, [own](const auto& entry) {
       const HeldFactors& other = *entry.second;
@@ -129,28 +143,56 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
   return taken;
 }
 
-// Factors that have been used `since` may be those of a job that has started meanwhile.
-bool FactorCache::drop_oldest_cache(const std::set<FactorsId>& running, Instant since) {
+// Ended jobs' factors go before the low-rank ones of a job that waits.
+bool FactorCache::drop_oldest_cache() {
+  const std::set<FactorsId> running = running_();
+  const auto turn = [](const HeldFactors& factors) {
+    return std::pair(factors.set_aside, factors.last_used);
+  };
   const HeldFactors* oldest = nullptr;
   for (const auto& [id, factors] : factors_) {
-    if (factors->in_use || factors->set_aside || running.contains(id) || factors->last_used > since) continue;
-    if (factors->complete() && (!oldest || factors->last_used < oldest->last_used)) oldest = factors.get();
+    if (factors->in_use || running.contains(id)) continue;
+    const bool may_go =
+        factors->attempt.method() == pb::LOW_RANK || (factors->complete() && !factors->set_aside);
+    if (may_go && (!oldest || turn(*factors) < turn(*oldest))) oldest = factors.get();
   }
   if (oldest) return factors_.erase(FactorsId(oldest->attempt.factors())) > 0;
   for (const auto& [id, factors] : factors_) factors->in_the_way = factors->set_aside && !factors->in_use;
   return false;
 }
 
+bool FactorCache::leave_headroom(Bytes memory) {
+  if (std::ranges::none_of(factors_, [](const auto& entry) { return entry.second->in_use; })) return false;
+  const std::set<FactorsId> running = running_();
+  std::multimap<Instant, FactorsId> ended;
+  for (const auto& [id, factors] : factors_) {
+    if (factors->attempt.method() == pb::LOW_RANK && factors->complete() && !factors->in_use &&
+        !factors->set_aside && !running.contains(id))
+      ended.emplace(factors->last_used, id);
+  }
+  const Bytes limit = memory - memory / kMemoryPerHeadroom;
+  Bytes held = 0;
+  for (const auto& [used_at, id] : ended) held += factors_.at(id)->memory_at_rest();
+  for (const auto& [used_at, id] : ended) {
+    if (held <= memory / kMemoryPerFewCaches || !process_outgrows(limit)) break;
+    held -= factors_.extract(id).mapped()->memory_at_rest();
+  }
+  return true;
+}
+
 // Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
-void FactorCache::make_room(HeldFactors& current, Need need, const std::set<FactorsId>& running,
-                            Bytes memory) {
+void FactorCache::make_room(HeldFactors& current, Need need, Bytes memory) {
+  const std::set<FactorsId> running = running_();
   std::vector<HeldFactors*> idle;
+  Bytes peers_bytes = 0;
   current.others_bytes = current.model_bytes;
   for (const auto& [id, factors] : factors_) {
     if (factors.get() == &current) continue;
     if (running.contains(id) || in_use(id)) {
       probe("solve.jobs_shared_a_worker");
-      current.others_bytes += factors->memory_while_factoring() + factors->model_bytes;
+      (are_peers(current, *factors) ? peers_bytes : current.others_bytes) +=
+          factors->memory_while_factoring();
+      current.others_bytes += factors->model_bytes;
       need.beside += std::max<Bytes>(0, factors->memory_while_refining() - factors->memory_while_factoring());
     } else {
       idle.push_back(factors.get());
@@ -159,7 +201,7 @@ void FactorCache::make_room(HeldFactors& current, Need need, const std::set<Fact
   std::ranges::stable_sort(idle, std::greater{}, [](const HeldFactors* other) {
     return std::pair(other->set_aside, other->last_used);
   });
-  planned_bytes_ = need.factors + current.others_bytes;
+  planned_bytes_ = need.factors + current.others_bytes + peers_bytes;
   Bytes total = planned_bytes_, largest = total;
   for (HeldFactors* other : idle) {
     const Bytes size = other->memory_at_rest();

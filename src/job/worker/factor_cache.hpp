@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "core/spare_memory.hpp"
 #include "job/worker/dense/factors.hpp"
 #include "job/worker/low_rank/factors.hpp"
 
@@ -14,7 +15,10 @@ using FactorsId = std::uint64_t;
 // All the tiles in a worker's memory: the running jobs', and the finished factors that there is room for.
 class FactorCache {
  public:
-  explicit FactorCache(Index threads = 1) : threads_(threads) {}
+  // `running` says whose factors must stay at the moment.
+  using Running = std::function<std::set<FactorsId>()>;
+  FactorCache(Index threads, SpareMemory& spare_memory, Running running)
+      : threads_(threads), spare_memory_(spare_memory), running_(std::move(running)) {}
 
   // Of a worker's memory, by one attempt at its peak.
   struct Need {
@@ -25,17 +29,19 @@ class FactorCache {
   const std::map<FactorsId, std::shared_ptr<HeldFactors>>& all() const { return factors_; }
   wire::FoundFactors find_finished(const wire::FindFactors& request) const;
 
-  // The factors of the plan's attempt, with room made for their tiles. Those of `running` jobs stay.
+  // The factors of the plan's attempt, with room made for their tiles. Those of running jobs stay.
   // They are in use for as long as the result lives, and until then this throws fenced for them.
-  std::shared_ptr<Factors> take(const wire::Prepare& plan, const std::set<FactorsId>& running, Bytes memory);
-  std::shared_ptr<low_rank::Factors> take(const wire::PrepareLowRank& plan,
-                                          const std::set<FactorsId>& running, Bytes memory);
+  std::shared_ptr<Factors> take(const wire::Prepare& plan, Bytes memory);
+  std::shared_ptr<low_rank::Factors> take(const wire::PrepareLowRank& plan, Bytes memory);
   // What the latest take() expected of the factors in use, its own among them.
   Bytes planned_bytes() const { return planned_bytes_; }
   // Of all of them: the most that those in use will take, and what the others take now.
   Bytes peak_bytes() const;
   // Says whether there was one.
-  bool drop_oldest_cache(const std::set<FactorsId>& running, Instant since);
+  bool drop_oldest_cache();
+  // While a job runs, drops ended jobs' low-rank factors until the process leaves a third of `memory` free,
+  // or few are left. Says whether a job runs.
+  bool leave_headroom(Bytes memory);
   void drop_if_idle(FactorsId id);
   // The same, unless they are set aside with another job.
   void give_up(FactorsId id, const std::string& job_id);
@@ -50,15 +56,17 @@ class FactorCache {
  private:
   // `make` is called if the attempt is new here, and `size_of` says how much memory its factors will need.
   template <class Kind, class Plan>
-  std::shared_ptr<Kind> take(const Plan& plan, const std::set<FactorsId>& running, Bytes memory,
+  std::shared_ptr<Kind> take(const Plan& plan, Bytes memory,
                              const std::function<std::shared_ptr<Kind>()>& make,
                              const std::function<Need(const Kind&)>& size_of);
   bool in_use(FactorsId id) const { return factors_.contains(id) && factors_.at(id)->in_use; }
-  void make_room(HeldFactors& current, Need need, const std::set<FactorsId>& running, Bytes memory);
+  void make_room(HeldFactors& current, Need need, Bytes memory);
 
   std::map<FactorsId, std::shared_ptr<HeldFactors>> factors_;
   Bytes planned_bytes_ = 0;
   const Index threads_;  // of the worker
+  SpareMemory& spare_memory_;
+  const Running running_;
 };
 
 }  // namespace farsolve::job

@@ -3,6 +3,7 @@
 #include "job/protocol/checks.hpp"
 #include "job/protocol/hold_points.hpp"
 #include "job/protocol/pace_trial.hpp"
+#include "job/protocol/packed_products.hpp"
 #include "job/worker/dense/dense_session.hpp"
 #include "job/worker/low_rank/session.hpp"
 
@@ -117,11 +118,7 @@ class SessionRequests::Handlers {
         });
     serve_in_session<wire::ReadParts, wire::Done, EpochSession>(
         [this](EpochSession& session, const auto& request, const Buffer& x) {
-          using Read = wire::ReadParts;
-          const auto task = request.task();
-          if (task == Read::MULTIPLY || task == Read::MULTIPLY_SIGNED || task == Read::MULTIPLY_DOUBLED ||
-              task == Read::MULTIPLY_NEAR)
-            session.await_scaling();
+          if (summation_of(request.task())) session.await_scaling();
           const Buffer results = session.input().read_parts(request, x);
           if (request.task() == wire::ReadParts::MULTIPLY && request.shared().root() != session.self())
             wait_while_held(session.job_id(), "reading", services_.directory.self().name);

@@ -6,6 +6,7 @@
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/restart.hpp"
+#include "core/spare_memory.hpp"
 #include "job/group/link_check.hpp"
 #include "job/protocol/checks.hpp"
 #include "job/protocol/pace_trial.hpp"
@@ -14,6 +15,7 @@
 #include "job/worker/dense/tile_migration.hpp"
 #include "job/worker/factor_cache.hpp"
 #include "job/worker/low_rank/session.hpp"
+#include "job/worker/session/process_memory.hpp"
 #include "job/worker/session/warm_memory.hpp"
 #include "job/worker/session_requests.hpp"
 #include "matrix/models/models.hpp"
@@ -30,6 +32,11 @@ constexpr Seconds kTimeToPlan{5};    // from a fence, as a rule
 // the memory.
 constexpr double kMostWithGuests = 0.25;
 constexpr Seconds kTidyInterval{5};
+// A low-rank epoch goes on without a site that is cut off, and takes back those that still have its session.
+constexpr Seconds kLowRankOrphaned{180};
+// Of the memory, what the process may take while jobs keep something only to save time.
+constexpr double kMostWithSpare = 0.8;
+constexpr Seconds kMemoryGlance{0.2}, kIdleMemoryGlance{2};
 // Factors go with their matrix. A worker that has no piece of it cannot tell a cache from the tiles of a job
 // that waits for a quorum, so it keeps both for this long, or for as long as caches last.
 constexpr Seconds kLongestOutage{24 * 3600};
@@ -46,10 +53,11 @@ class Worker::State {
     serve_control();
     registrations_.push_back(
         services_.store.on_drop([this](const std::string& bucket) { factor_cache_.give_up_matrix(bucket); }));
-    registrations_.push_back(services_.models.share_memory_with(
-        {[this] { return factor_cache_.peak_bytes(); },
-         [this] { return factor_cache_.drop_oldest_cache(running_factors(), now()); }}));
+    registrations_.push_back(
+        services_.models.share_memory_with({[this] { return factor_cache_.peak_bytes(); },
+                                            [this] { return factor_cache_.drop_oldest_cache(); }}));
     scope_.spawn([this] { tidy(); });
+    scope_.spawn([this] { watch_memory(); });
   }
 
   // The precision is not known yet. A worker that holds much will reuse those pages, or has none to spare.
@@ -149,9 +157,11 @@ class Worker::State {
       const auto permit = job_entry->changing_session.acquire();
       if (!job_entry->session || job_entry->session->epoch() != request.epoch()) continue;
       job_entry->solved = request.solved();
-      job_entry->ended |= is_guest(job_entry->epoch) && job_entry->epoch == request.epoch();
+      job_entry->ended |=
+          (is_guest(job_entry->epoch) || request.gives_way()) && job_entry->epoch == request.epoch();
       if (request.solved()) job_entry->session->note_solved();
       end_session(*job_entry);
+      if (request.gives_way()) factor_cache_.set_aside(*job_entry->factors);
       if (!request.keep_tiles()) factor_cache_.give_up(*job_entry->factors, job_id);
     }
   }
@@ -307,7 +317,7 @@ class Worker::State {
     look_for_jobs_set_aside(plan.job_id());
     send_guests_away(plan.epoch(), plan.attempt().factors(), plan.job_id());
     for (;;) {
-      const auto factors = factor_cache_.take(plan, running_factors(), services_.directory.self().memory);
+      const auto factors = factor_cache_.take(plan, services_.directory.self().memory);
       services_.models.make_way();
       const bool is_crowded =
           double(factor_cache_.planned_bytes()) > kMostWithGuests * double(services_.directory.self().memory);
@@ -319,10 +329,15 @@ class Worker::State {
     }
   }
 
+  // Its coordinator repeats it if the connection breaks.
+  static bool may_come_twice(const wire::PrepareLowRank&) { return true; }
+  static bool may_come_twice(const wire::Prepare&) { return false; }
+
   void begin_session(const auto& plan, const auto& make) {
     const auto job_entry = entry_of(plan.job_id());
     const auto permit = job_entry->changing_session.acquire();
     job_entry->enter(plan.epoch());
+    if (may_come_twice(plan) && job_entry->session && job_entry->planned == plan.epoch()) return;
     end_session(*job_entry);
     job_entry->factors = plan.attempt().factors();
 
@@ -339,6 +354,23 @@ class Worker::State {
     job_entry->entered.notify();
   }
 
+  // Messages, packing and uploads ask nobody for room, so what only saves time must go before they need it.
+  void watch_memory() {
+    const Bytes memory = services_.directory.self().memory;
+    const auto limit = Bytes(kMostWithSpare * double(memory));
+    for (bool is_busy = false;;) {
+      sleep_for(is_busy || services_.spare_memory.taken() > 0 ? kMemoryGlance : kIdleMemoryGlance);
+      is_busy = factor_cache_.leave_headroom(memory);
+      while (services_.spare_memory.taken() > 0 && process_outgrows(limit)) services_.spare_memory.reclaim();
+    }
+  }
+
+  static bool has_orphaned_session(const JobEntry& job_entry) {
+    const bool may_be_taken_back =
+        !is_guest(job_entry.epoch) && dynamic_cast<const low_rank::Session*>(job_entry.session.get());
+    return job_entry.session && now() - job_entry.heard > (may_be_taken_back ? kLowRankOrphaned : kOrphaned);
+  }
+
   void tidy() {
     for (;;) {
       sleep_for(kTidyInterval);
@@ -348,9 +380,9 @@ class Worker::State {
             is_guest(job_entry->epoch) && !job_entry->session && now() - job_entry->heard > kOrphaned;
         if (is_gone) job_entries_.erase(job_id);
         if (job_entry->ended && !is_guest(job_entry->epoch)) ended.emplace(job_entry->heard, job_id);
-        if (!job_entry->session || now() - job_entry->heard <= kOrphaned) continue;
+        if (!has_orphaned_session(*job_entry)) continue;
         const auto permit = job_entry->changing_session.acquire();
-        if (now() - job_entry->heard > kOrphaned) end_session(*job_entry);
+        if (has_orphaned_session(*job_entry)) end_session(*job_entry);
       }
       for (const auto& [heard, job_id] : ended | std::views::drop(kEndedJobsKept)) {
         if (job_entries_.at(job_id)->ended) job_entries_.erase(job_id);
@@ -365,7 +397,8 @@ class Worker::State {
   const Services services_;
   const std::uint64_t incarnation_ = services_.runtime.random();
   LinkTester link_tester_{services_};
-  FactorCache factor_cache_{services_.directory.self().threads};
+  FactorCache factor_cache_{services_.directory.self().threads, services_.spare_memory,
+                            [this] { return running_factors(); }};
   WarmMemory warm_{services_.runtime};
   scheduler::PauseMeter pause_meter_{services_.runtime, services_.settings};
   ThreadScheduler turns_;

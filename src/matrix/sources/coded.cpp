@@ -12,17 +12,17 @@ namespace {
 class CodedSource final : public SlabSource {
  public:
   CodedSource(store::Store& store, Shape shape, std::shared_ptr<const codec::Cut> cut, Bytes room,
-              FindHolders find_holders)
+              FindHolders find_holders, SpareMemory* budget)
       : SlabSource(std::move(shape), std::move(cut)),
         store_(store),
-        room_(room),
+        room_(budget, room, [this] { kept_.clear(); }),
         find_holders_(std::move(find_holders)) {}
 
   void read_ahead(const Part& part) const override {
     for (const Part& slab : slabs_of(part)) {
       if (const auto here = copy_here(slab)) {
         store_.read_ahead(*here);
-      } else if (!part.holders.empty() && kept_bytes_ + size_of(slab) <= room_) {
+      } else if (!part.holders.empty() && size_of(slab) <= room_.room()) {
         get(slab, part);
       }
     }
@@ -42,8 +42,7 @@ class CodedSource final : public SlabSource {
     const auto kept = kept_.find(slab.index);
     if (kept != kept_.end()) return kept->second;
     const Buffer bytes = fetch(slab, strip);
-    if (kept_bytes_ + bytes.size() <= room_ && kept_.emplace(slab.index, bytes).second)
-      kept_bytes_ += bytes.size();
+    if (!kept_.contains(slab.index) && room_.take(bytes.size())) kept_.emplace(slab.index, bytes);
     return bytes;
   }
 
@@ -76,10 +75,9 @@ class CodedSource final : public SlabSource {
   }
 
   store::Store& store_;
-  const Bytes room_;
+  mutable SpareMemory::Share room_;
   const FindHolders find_holders_;
-  mutable std::map<Index, Buffer> kept_;  // by slab
-  mutable Bytes kept_bytes_ = 0;
+  mutable std::map<Index, Buffer> kept_;                             // by slab
   mutable std::map<std::pair<Index, Digest>, Digest> latest_names_;  // by slab and content
   mutable std::map<Index, std::vector<std::string>> moved_;          // the holders, by strip
   mutable Semaphore looking_{1};
@@ -89,9 +87,9 @@ class CodedSource final : public SlabSource {
 
 std::shared_ptr<const Source> coded_source(store::Store& store, Shape shape,
                                            std::shared_ptr<const codec::Cut> cut, Bytes room,
-                                           FindHolders find_holders) {
-  return std::make_shared<CodedSource>(store, std::move(shape), std::move(cut), room,
-                                       std::move(find_holders));
+                                           FindHolders find_holders, SpareMemory* budget) {
+  return std::make_shared<CodedSource>(store, std::move(shape), std::move(cut), room, std::move(find_holders),
+                                       budget);
 }
 
 }  // namespace farsolve::matrix

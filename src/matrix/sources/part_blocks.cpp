@@ -9,6 +9,10 @@
 namespace farsolve::matrix {
 namespace {
 
+// A worker that lacks only one block in so many can stand in for those that have most.
+constexpr Index kBlocksPerLacking = 4;
+
+// Those with most first. A stand-in must be able to get what it lacks without them.
 std::vector<std::string> holders_of_most(std::span<const Part> blocks) {
   std::vector<std::pair<std::string, Index>> counts;
   for (const Part& block : blocks) {
@@ -22,6 +26,14 @@ std::vector<std::string> holders_of_most(std::span<const Part> blocks) {
   std::vector<std::string> holders;
   for (const auto& [holder, count] : counts) {
     if (count == most) holders.push_back(holder);
+  }
+  const auto has_other_copy = [&](const Part& block) {
+    return std::ranges::any_of(block.holders, [&](const std::string& one) { return one != holders[0]; });
+  };
+  if (holders.size() != 1 || !std::ranges::all_of(blocks, has_other_copy)) return holders;
+  for (const auto& [holder, count] : counts) {
+    if (count < most && (std::ssize(blocks) - count) * kBlocksPerLacking <= std::ssize(blocks))
+      holders.push_back(holder);
   }
   return holders;
 }

@@ -77,7 +77,7 @@ void SlabSource::for_each_slab(const Part& part, const TileScan& scan,
   for_each_index(std::ssize(slabs), kSlabsAtOnce, [&](Index i) {
     const Buffer bytes = get(slabs[i], part);
     advanced.wait([&] { return next == i; });
-    offload(Lane::compute, [&] {
+    offload(scan.lane, [&] {
       codec::Slab slab = codec::Slab::parse(*cut_, slabs[i].index, bytes.view()).value();
       if (scan.wants) slab.leave_out([&](const auto& tile) { return !scan.wants(tile.cluster); });
       visit(slab);

@@ -7,6 +7,7 @@
 #include "core/api/parts.hpp"
 #include "core/digest.hpp"
 #include "core/disk/disk.hpp"
+#include "core/runtime/runtime.hpp"
 #include "matrix/models/tile.hpp"
 #include "matrix/sources/shape.hpp"
 
@@ -32,6 +33,8 @@ struct TileScan {
   // The pieces of a whole part need only add up to it, in any order. Without that, a patched one has no
   // factors.
   bool may_overlap = false;
+  // Where slabs are decoded. A scan of a few tiles need not wait for other jobs' kernels.
+  Lane lane = Lane::compute;
 };
 
 // A rectangle of a part, by its positions.

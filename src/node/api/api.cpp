@@ -3,6 +3,7 @@
 #include "control/accounts/account_edits.hpp"
 #include "core/api/http_status.hpp"
 #include "core/api/token.hpp"
+#include "node/jobs/upload_expiry.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -185,7 +186,7 @@ Api::Api(Runtime& runtime, Worker& worker)
       resources_(runtime, worker.services().rpc, worker.members()),
       line_board_(runtime, worker.services().rpc, worker.members()),
       sender_watch_(runtime, worker.services().rpc, worker.members(),
-                    Seconds(worker.services().settings.upload_expiry_s)),
+                    longest_idleness_of_any(worker.services().settings)),
       quorum_seen_(runtime.now()),
       scope_(runtime) {
   scope_.spawn([this] {

@@ -17,15 +17,25 @@ constexpr Seconds kLongestWithoutVoters{15};
 constexpr double kTimeoutsOfSilence = 1.5;
 constexpr Seconds kFailureRemembered{60};
 constexpr Index kMostSilentDelegates = 5;
+constexpr Index kLargeOverLowRank = 8, kWorkersToSpare = 32;
 
 bool is_able(const Member& worker, const pb::Job& job) {
   return !job.matrix().has_computed() || matrix::may_run(worker, job.matrix().computed());
 }
 
-// Only a job that has yet to begin gets a delegate: so a job that kills its coordinators is counted in one
-// place.
+// As a rule only a job that has yet to begin gets a delegate: so a job that kills its coordinators is counted
+// in one place.
 bool has_yet_to_begin(const pb::Job& job) {
   return job.state() == pb::QUEUED && job.attempts().empty() && job.retries() == 0;
+}
+
+// A large job keeps its coordinator so busy that one pause can depose it, and with it all else that it
+// coordinates (journal/4322). One that has lost two in a row comes back to the role's holder.
+bool would_burden(const pb::Job& job, const std::vector<Member>& workers, const Settings& settings) {
+  return job.n() / kLargeOverLowRank >= settings.low_rank_from_n && job.matrix_of().empty() &&
+         std::ranges::count(workers, true, &Member::live) >= kWorkersToSpare && job.retries() == 0 &&
+         job.recent_coordinators_size() <= 1 &&
+         (job.state() == pb::QUEUED || job.reserved_for() == pb::LOW_RANK);
 }
 
 }  // namespace
@@ -109,7 +119,9 @@ Member Delegation::host_for(const pb::Job& job, const control::Allocation& alloc
     host_left_.wait([&] { return !hosts_.contains(matrix) || !hosts_.at(matrix).is_closing; });
     if (!hosts_.contains(matrix) && is_able(self, job)) return self;
   }
-  return has_yet_to_begin(job) || !is_able(self, job) ? choose(job, allocation) : self;
+  const bool may_delegate = has_yet_to_begin(job) || !is_able(self, job) ||
+                            would_burden(job, members_.workers(), services_.settings);
+  return may_delegate ? choose(job, allocation) : self;
 }
 
 Member Delegation::choose(const pb::Job& job, const control::Allocation& allocation) const {
@@ -128,7 +140,12 @@ Member Delegation::choose(const pb::Job& job, const control::Allocation& allocat
   const std::string& site = job.matrix().kept_at_site();
   const bool has_site = std::ranges::count(able, site, &Member::site) > 0;
   if (has_site) std::erase_if(able, [&](const Member& worker) { return worker.site != site; });
-  const bool pays = (has_site && site != members_.self().site) ||
+  const bool is_burden = would_burden(job, members_.workers(), services_.settings);
+  if (is_burden)
+    std::erase_if(able, [&](const Member& worker) {
+      return worker.name == members_.self().name || worker.name == job.coordinator();
+    });
+  const bool pays = is_burden || (has_site && site != members_.self().site) ||
                     (jobs_.contains(members_.self().name) && job.n() >= services_.settings.low_rank_from_n);
   if (able.empty() || !(pays || must_delegate)) return members_.self();
   std::ranges::rotate(able, able.begin() + services_.runtime.random() % able.size());

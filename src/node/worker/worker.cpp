@@ -6,6 +6,7 @@
 #include "control/jobs/commit_fence.hpp"
 #include "control/jobs/retention.hpp"
 #include "control/voter/voter_gossip.hpp"
+#include "core/api/job_id.hpp"
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/paused_jobs.hpp"
@@ -101,6 +102,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
                surveys_, config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
       refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
+      spare_memory_(memory),
       scope_(seams.runtime) {
   if (seams.router) {
     speed_watch_ = std::make_unique<net::SpeedWatch>(
@@ -148,7 +150,11 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
                                 background);
       },
       [this](const control::Admission& admission) { return run_job(admission); },
-      [this](const std::string& id) { end_shares_of_upload(table_, records_, id); });
+      [this](const control::Upload& upload, Seconds idle) {
+        if (idle < longest_idleness(upload.claim, accounts_.user(owner_of(upload.id)), config_.settings))
+          return false;
+        return end_shares_of_upload(table_, records_, upload.id), true;
+      });
   acknowledger_.emplace(seams.runtime, seams.rpc, table_, members_, store_, records_, config_.settings);
   news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
     if (const pb::Job& job = news.job(); control::is_paused(job))
@@ -185,8 +191,8 @@ void Worker::wait_until_disk_is_dead() {
 
 job::Services Worker::services() {
   return {seams_.runtime, seams_.rpc,       seams_.disk,   members_,           store_,
-          table_,         config_.settings, utilisations_, refinement_memory_, surveys_,
-          models_,        patch_reader_,    matrix_turns_};
+          table_,         config_.settings, utilisations_, refinement_memory_, spare_memory_,
+          surveys_,       models_,          patch_reader_, matrix_turns_};
 }
 
 Status Worker::run_job(const control::Admission& admission) {

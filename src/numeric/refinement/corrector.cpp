@@ -15,11 +15,16 @@ constexpr Index steps_per_digit(Index n) { return std::clamp<Index>(12 + n / 100
 constexpr Index kMostSteps = 120;
 // Of the first residual: the rounding of the recurrence.
 constexpr double kLeastResidual = 1e-15;
+// Ties magnify that rounding. A residual that stops falling under this has reached it (journal/4401).
+constexpr double kRoundingWithTies = 1e-12;
 // Of the last residual. Solving for much the same one again would give nothing new.
 constexpr double kStandsStill = 0.9;
 // After so many such steps in a row, it may be rounding that holds a column up.
 constexpr Index kStillSteps = 3;
 constexpr Index kMostSoftMotions = 64, kDirectionsPerSoftMotion = 3;
+// The gate follows a check, and a faint row that is left short costs a pass. A step costs far less
+// (journal/4361).
+constexpr double kFurtherAfterCheck = 1e-3;
 constexpr double kSharpResidual = 1e-3;
 constexpr double kSoftInSingles = 1e6;
 constexpr Index kMostStalls = 2;
@@ -41,6 +46,19 @@ void round_to_low_precision(View<E> column) {
   for (double& number : as_reals(std::span(column.data, column.rows))) number = float(number * unit);
 }
 
+// S·Y from the stored matrix.
+template <Entry E>
+Matrix<E> multiply_stored(const RemoteSystem<E>& system, View<const E> y, Summation if_near) {
+  const Matrix<E> x(y.rows, y.cols);
+  system.compute([&] {
+    for (Index k = 0; k < y.cols; ++k) {
+      for (Index j = 0; j < y.rows; ++j)
+        x(j, k) = E(widened(y(j, k)) * wide_power_of_two(system.scaling.col_exponents[j]));
+    }
+  });
+  return system.multiply(x, system.has_near_products ? if_near : Summation::only_signed).signed_sum;
+}
+
 }  // namespace
 
 template <Entry E>
@@ -48,15 +66,7 @@ FineCopy<E> stored_as_copy(const RemoteSystem<E>& system, bool may_be_near) {
   const auto multiply = [&system, may_be_near](Op op, View<const E> y) -> std::optional<Matrix<E>> {
     if (op == Op::adjoint)
       return system.multiply_adjoint ? std::optional(system.multiply_adjoint(y)) : std::nullopt;
-    const Matrix<E> x(y.rows, y.cols);
-    system.compute([&] {
-      for (Index k = 0; k < y.cols; ++k) {
-        for (Index j = 0; j < y.rows; ++j)
-          x(j, k) = E(widened(y(j, k)) * wide_power_of_two(system.scaling.col_exponents[j]));
-      }
-    });
-    const bool is_near = may_be_near && system.has_near_products;
-    return system.multiply(x, is_near ? Summation::near : Summation::only_signed).signed_sum;
+    return multiply_stored(system, y, may_be_near ? Summation::near : Summation::only_signed);
   };
   return {multiply, kAccuracyWithoutCopy};
 }
@@ -181,6 +191,9 @@ class Corrector<E>::Cycle {
     const std::vector<double>& norms = open_[k].norms;
     if (!(norms.back() > kLeastResidual * norms.front())) return true;
     if (open_[k].is_enough(column(unmixed(left_.col_range(k, k + 1)), 0), column(found_, k))) return true;
+    // Further steps would add directions of pure noise, which spoil every later cycle.
+    if (ties_ && norms.back() <= kRoundingWithTies * norms.front() && norms.back() > norms.end()[-2] / 2)
+      return true;
     const Index steps = std::ssize(norms) - 1, patience = steps_per_digit(n_);
     const bool stalls =
         steps == kMostSteps || (steps >= patience && norms.back() > norms[steps - patience] / 10);
@@ -293,15 +306,19 @@ void Corrector<E>::finish_beside_a_pass(std::optional<Cycle>& cycle, View<const 
                                         std::span<const Request> requests, double share) {
   typename Cycle::State early;
   Matrix<E> sent, exact;
+  bool is_slight = true;
   system_.compute([&] {
     early = cycle->state(), sent = Matrix<E>::copy_of(early.found);
+    for (Index k = 0; k < sent.cols; ++k)
+      is_slight &= max_abs<E>(sent.col_range(k, k + 1)) <= requests[k].slight;
     if (!(max_abs<E>(sent) < std::numeric_limits<float>::max())) return;
     for (double& number : sent.buffer().template as<double>()) number = float(number);
   });
-  system_.both([&] { exact = *stored_as_copy(system_).multiply(Op::plain, sent); },
-               [&] {
-                 while (!cycle->is_over()) step(*cycle);
-               });
+  system_.both(
+      [&] { exact = multiply_stored<E>(system_, sent, is_slight ? Summation::coarse : Summation::near); },
+      [&] {
+        while (!cycle->is_over()) step(*cycle);
+      });
   if (!was_fine_ || cycle->has_stalled()) return;
   probe("numeric.checked_beside_the_iteration");
   system_.compute([&] {
@@ -313,7 +330,7 @@ void Corrector<E>::finish_beside_a_pass(std::optional<Cycle>& cycle, View<const 
       }
     }
     early = {}, sent = exact = {};
-    cycle.emplace(*this, late, requests, share * accuracy());
+    cycle.emplace(*this, late, requests, kFurtherAfterCheck * share * accuracy());
   });
 }
 
@@ -424,11 +441,16 @@ Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const 
   for (const auto& [number, group] : groups_)
     magnification_ = worst(magnification_, group.directions.longest());
   // A stall among soft motions is given more time, since the copy tells in two passes whether they are held.
-  const bool goes_on = system_.may_give_way && magnification_ >= kSoftInSingles && stalls_ < kMostStalls;
+  const bool goes_on = system_.may_give_way && has_met_soft_motions() && stalls_ < kMostStalls;
   stalls_ += cycle->has_stalled();
   if (cycle->has_stalled() && !goes_on) has_hope_ = was_fine_ = false;
   if (!was_fine_) probe("numeric.went_on_without_the_copy"), groups_.clear();
   return cycle->corrections();
+}
+
+template <Entry E>
+bool Corrector<E>::has_met_soft_motions() const {
+  return magnification_ >= kSoftInSingles;
 }
 
 template <Entry E>

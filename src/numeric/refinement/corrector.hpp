@@ -22,6 +22,7 @@ class Corrector {
   struct Request {
     Index place;  // in its batch. Neighbours share their directions, and keep them for later calls.
     std::function<IsEnough(double accuracy)> demand;  // of products that are so accurate
+    double slight = 0;  // A correction with no larger entry needs only a coarse product.
   };
 
   // No batch has many more `columns`. The system must outlive this.
@@ -37,6 +38,8 @@ class Corrector {
   Bytes spare_bytes() const { return system_.direction_bytes - (groups_.empty() ? 0 : own_bytes_); }
   // The iteration has seen that ‖S⁻¹‖₂ is at least about this.
   double magnification() const { return magnification_; }
+  // Too soft for a copy of six digits to show them truly.
+  bool has_met_soft_motions() const;
 
   // The residuals are near 1, and the requests are in the order of their places.
   // The copy's error in a product is in proportion to δ. So once the residuals have fallen to `check_at` of

@@ -17,12 +17,12 @@ constexpr double kAmpleResidual = 1e-3;
 
 // With a fine copy, the first correction stops at about half of FP64's digits, so that a second is enough.
 // That goes on until each row's residual is this part of its terms.
-constexpr double kFirstResidual = 5e-9, kRowTarget = 2 * kEpsilon;
+constexpr double kFirstResidual = 5e-9, kRowTarget = kEpsilon;
 // None goes further than this part of the copy's stated accuracy, which is that of its worst strip.
 constexpr double kBeyondCopy = 0.03;
 // A second correction that would fall short is checked on its way, late enough to leave this error. Its soft
-// motions lag far behind its residual, and a miss costs a pass, so the margin is wide.
-constexpr double kErrorAfterCheck = kEpsilon / 256, kEarliestCheck = 1e-4, kLatestCheck = 1e-6;
+// motions lag far behind its residual, and a miss costs a pass, so the margin is wide (journal/4361).
+constexpr double kErrorAfterCheck = kEpsilon / 16384, kEarliestCheck = 1e-4, kLatestCheck = 1e-7;
 // Of ‖y‖∞. A row with smaller terms than this is faint: noise in y is much to it.
 constexpr double kFaintRow = 1e-3;
 // Of a correction's largest entry.
@@ -32,6 +32,8 @@ constexpr double kZerosAreRight = 1e-11;
 constexpr double kMostSurprise = 1.1;
 // With exact passes alone, most right-hand sides end under this. One that near passes leave above it goes on.
 constexpr double kUsualError = 4 * kEpsilon;
+
+bool has_few_digits(double accuracy_of_copy) { return kBeyondCopy * accuracy_of_copy > kFirstResidual; }
 
 // The steps over which progress is judged. GCR stands still while it finds the few directions in which
 // the factors are far off, and the larger n is, the more steps a new factorisation is worth.
@@ -200,7 +202,8 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
   system.compute([&] {
     for (Index k = 0; k < residuals.cols; ++k) {
       active[k]->write_residual(residuals.column(k));
-      requests.push_back({active[k] - batch.data(), std::bind_front(&Refinement::demand, active[k])});
+      requests.push_back({active[k] - batch.data(), std::bind_front(&Refinement::demand, active[k]),
+                          active[k]->slight_correction()});
       foreseen = std::max(foreseen, active[k]->foreseen_error(corrector.accuracy()));
     }
   });
@@ -211,8 +214,8 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
   const bool fine = corrector.was_fine();
   std::vector<Trial<E>*> trials;
   system.compute([&] {
-    const bool narrows =
-        !system.ties && std::ssize(active) > kFewColumns && std::ranges::all_of(active, &Refinement::is_rhs);
+    const bool narrows = !system.ties && std::ranges::all_of(active, &Refinement::is_rhs) &&
+                         (std::ssize(active) > kFewColumns || has_few_digits(corrector.accuracy()));
     for (Index k = 0; k < residuals.cols; ++k) {
       const E* const correction = corrections.column(k);
       fine ? active[k]->correct_finely(correction, narrows) : active[k]->correct(correction);  // y += δy
@@ -298,10 +301,16 @@ typename Corrector<E>::IsEnough Refinement<E>::demand(double accuracy) const {
   };
 }
 
+// In the residual's unit. The verdict's columns need only a few digits.
+template <Entry E>
+double Refinement<E>::slight_correction() const {
+  return is_rhs() ? largest<E>(trial_.y) / kCoarseness / residual_unit_ : kInfinity;
+}
+
 // After a second correction with a copy of few digits, which gains about as much as the first.
 template <Entry E>
 double Refinement<E>::foreseen_error(double accuracy) const {
-  if (!is_rhs() || steps_.size() != 1 || kBeyondCopy * accuracy <= kFirstResidual) return 0;
+  if (!is_rhs() || steps_.size() != 1 || !has_few_digits(accuracy)) return 0;
   const double first = steps_[0].errors.guarded;
   return first * std::min(first, kBeyondCopy * accuracy);
 }

@@ -94,6 +94,7 @@ class Refinement {
   bool is_acceptable(const Errors& errors, const Gate<E>& gate) const;
   void write_residual(E* out);
   typename Corrector<E>::IsEnough demand(double accuracy) const;
+  double slight_correction() const;
   double foreseen_error(double accuracy) const;
   void correct(const E* correction);
   void correct_finely(const E* correction, bool narrows);

@@ -8,8 +8,13 @@ namespace farsolve::numeric {
 // With `doubled`, a signed sum has twice the digits of FP64, and takes several times as long. With
 // `only_signed`, the absolute sums may be anything. `near` is not from the exact entries, but from the
 // factors of a coded matrix: its signed sums are usually as good as working ones, and its absolute sums are
-// guesses.
-enum class Summation { working, doubled, only_signed, near };
+// guesses. `coarse` is the same with far less decoding, and has up to `kCoarseness` times the error.
+enum class Summation { working, doubled, only_signed, near, coarse };
+inline constexpr double kCoarseness = 0x1p15;
+
+inline bool is_by_factors(Summation summation) {
+  return summation == Summation::near || summation == Summation::coarse;
+}
 
 // Some rows of R·A·X and of R·|A|·|X|, with R the scaling's, which keeps them in range.
 template <Entry E>

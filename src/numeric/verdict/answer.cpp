@@ -96,6 +96,16 @@ class Search {
     return answer_;
   }
 
+  // After rough factors have found the matrix singular: whether an exact pass shows their null vector for
+  // one.
+  bool confirm_singular() {
+    Trial<E>* const null_vector = &batch_.at(rhs_.size()).trial();
+    const double condition = 1 / gate_.measure({&null_vector, 1})[0].errors.scaled_normwise;
+    return condition >= kSingularCondition;
+  }
+
+  bool has_met_soft_motions() const { return corrector_.has_met_soft_motions(); }
+
   Matrix<E> iterates() {
     Matrix<E> y;
     system_.compute([&] {
@@ -550,6 +560,8 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   };
   const auto search_and_make_sure = [&] {
     const Answer<E> answer = search.emplace(counted, look, near, b).run();
+    if (answer.verdict == Verdict::singular && near.were_relied_on() && search->confirm_singular())
+      return answer;
     if (near.await_exact_pass()) counted.multiply({nullptr, b.rows, 0, b.rows}, Summation::working);
     const bool is_solved = answer.verdict == Verdict::solved;
     if (!near.were_relied_on() || (answer.verdict != Verdict::singular &&
@@ -568,11 +580,12 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   Answer<E> answer = search_and_make_sure();
   const bool deserves_patience =
       system.rough && !counted.fine && (system.ties || system.n() >= kWorthPatience);
-  // Tight factors take far fewer passes over a soft motion that has been proven, or over ties that outdo the
-  // copy. They in turn may make so much of a null vector that only plain steps show it for one.
+  // Tight factors take far fewer passes over a soft motion that has been proven or met, or over ties that
+  // outdo the copy. They in turn may make so much of a null vector that only plain steps show it for one.
   const bool is_soft = answer.verdict == Verdict::ill_conditioned;
   const bool has_tight_ties = system.ties && system.ties->magnification >= kTightTies;
-  if (system.may_give_way && copy_may_be_to_blame(answer) && (is_soft || (has_tight_ties && system.fine))) {
+  const bool outdoes_the_copy = system.fine && (has_tight_ties || search->has_met_soft_motions());
+  if (system.may_give_way && copy_may_be_to_blame(answer) && (is_soft || outdoes_the_copy)) {
     answer.verdict = Verdict::too_soft, answer.reason = kTooSoft;
   } else if ((system.fine || deserves_patience) &&
              (copy_may_be_to_blame(answer) || (is_soft && system.is_tight()))) {

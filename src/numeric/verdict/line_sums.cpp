@@ -1,5 +1,7 @@
 #include "numeric/verdict/line_sums.hpp"
 
+#include <set>
+
 #include "core/median.hpp"
 
 namespace farsolve::numeric {
@@ -9,7 +11,9 @@ namespace {
 constexpr double kArithmetic = 1e-14, kMostNoise = 1e-3, kCancelled = 0.05;
 // Of the largest sum over the lowest quartile. True sums stand out at a support, and fade away from it.
 constexpr double kMostSpread = 100;
-constexpr Index kFewestLines = 8, kSpreadLines = 32, kPickedLines = 4;
+constexpr Index kFewestLines = 8, kSpreadLines = 32, kPickedLines = 4, kNeighbours = 4;
+// Two sums are alike within this share, which happens to two of noise about once in seven times.
+constexpr double kAlike = 0.3, kAlikeByChance = 0.15, kDeviations = 4;
 
 template <Entry E>
 int sign_of_larger_part(E sum) {
@@ -63,24 +67,36 @@ bool LineSums<E>::signs_are_random(double share) const {
   return 8 * std::min(below, 1 - below) >= 1 && std::ranges::all_of(std::array{1, 2, 3, 6}, change_often);
 }
 
-// Noise would not give a line nearly the sum of the next, as a node's mass does, or of the line with which it
-// has most to do, as a smooth coefficient does.
+// Noise would not give a line nearly the sum of the next, as a node's mass does, or of a neighbour, as a
+// smooth coefficient or a distant support does. Two lines are neighbours if they have the largest entries in
+// a line across them, so that holds in any order of the rows and of the columns. The closest two do not
+// count: the noise of a stiff spring is in the sums of both its ends.
 template <Entry E>
-double LineSums<E>::share_of_noise() const {
+double LineSums<E>::share_of_noise(View<const E> across) const {
+  const Index n = std::ssize(sums_);
   const auto are_alike = [&](Index i, Index j, double share) {
-    return j >= 0 && j < lines_.rows && modulus(sums_[i] - sums_[j]) < share * modulus(sums_[i]);
+    return j >= 0 && j < n && modulus(sums_[i] - sums_[j]) < share * modulus(sums_[i]);
   };
-  Index nodal = 0, smooth = 0;
-  for (Index k = 0; k < spread_; ++k) {
-    const Index j = chosen_[k];
-    Index nearest = j == 0;
-    for (Index i = 0; i < lines_.rows; ++i) {
-      if (i != j && modulus(lines_(i, k)) > modulus(lines_(nearest, k))) nearest = i;
+  const Index nodal = std::count_if(chosen_.begin(), chosen_.begin() + spread_, [&](Index j) {
+    return are_alike(j, j - 1, 1e-4) || are_alike(j, j + 1, 1e-4);
+  });
+  const Vector<E> doubted = up_to(noise_);
+  std::set<std::pair<Index, Index>> neighbours;
+  for (Index k = 0; k < across.cols; ++k) {
+    std::vector<Index> lines;
+    for (Index i = 0; i < n; ++i) {
+      if (doubted[i] != E(0) && across(i, k) != E(0)) lines.push_back(i);
     }
-    nodal += are_alike(j, j - 1, 1e-4) || are_alike(j, j + 1, 1e-4);
-    smooth += are_alike(j, nearest, 0.3);
+    const Index count = std::min(kNeighbours, std::ssize(lines));
+    std::ranges::partial_sort(lines, lines.begin() + count, std::greater(),
+                              [&](Index i) { return std::pair(modulus(across(i, k)), i); });
+    for (Index place = 2; place < count; ++place) neighbours.insert(std::minmax(lines[0], lines[place]));
   }
-  return 4 * std::max(nodal, smooth) >= 3 * spread_ ? 0 : noise_;
+  const auto alike = double(std::ranges::count_if(
+      neighbours, [&](auto pair) { return are_alike(pair.first, pair.second, kAlike); }));
+  const double by_chance = kAlikeByChance * double(neighbours.size());
+  const bool is_smooth = alike > by_chance + kDeviations * std::sqrt(by_chance);
+  return 4 * nodal >= 3 * spread_ || is_smooth ? 0 : noise_;
 }
 
 // Errors have the size that a line's last digits foretell. Supports are larger, or smaller, or more orderly.

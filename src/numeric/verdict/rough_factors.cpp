@@ -71,12 +71,13 @@ Matrix<E> weakest_left_vectors(const RemoteSystem<E>& system) {
 // Noise in the entries leaves S·e a part along the left null vectors. The factors turn that part into a
 // multiple of e, so refinement stalls about √n times above it. Deflation takes it the rest of the way.
 template <Entry E>
-double polished_condition(const Tools<E>& tools, const Trial<E>& probe, double typical) {
+double polished_condition(const Tools<E>& tools, Trial<E>& probe, double typical) {
   const RemoteSystem<E>& system = tools.system;
   const Matrix<E> weakest = weakest_left_vectors(system);
   Refinement<E> candidate(probe, probe_goal(system, typical));
   system.compute([&] { candidate.deflate(weakest); });
   Refinement<E>::refine(tools, {&candidate, 1});
+  if (proven_condition(candidate) >= kSingularCondition) probe = candidate.trial();
   return proven_condition(candidate);
 }
 

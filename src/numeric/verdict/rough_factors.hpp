@@ -19,7 +19,8 @@ inline constexpr const char* kTooSoft =
     "The model has motions that are too soft for low-rank factors in single precision.";
 
 // Refines the batch. In the same passes it refines three more columns, which it appends: a probe whose
-// solution is known, and the two right-hand sides that the factors magnify most.
+// solution is known, and the two right-hand sides that the factors magnify most. If the matrix is
+// singular, the probe ends as a null vector.
 template <Entry E>
 RoughFindings refine_with_rough_factors(const Tools<E>& tools, std::vector<Refinement<E>>& batch);
 

@@ -37,9 +37,9 @@ class Inspection {
     system_.compute([&] { of_rows = rows_.share_of_rounding(), of_columns = columns.share_of_rounding(); });
     if (!of_rows || !of_columns) return 0;
     for (const bool by_rows : {true, false}) {
-      const LineSums<E>& side = by_rows ? rows_ : columns;
+      const LineSums<E>&side = by_rows ? rows_ : columns, &other = by_rows ? columns : rows_;
       // Noise would have spoilt the other side's sums too.
-      const double noise = (by_rows ? columns : rows_).mostly_vanish() ? 0 : side.share_of_noise();
+      const double noise = other.mostly_vanish() ? 0 : side.share_of_noise(other.spread_lines());
       const double share = std::max(noise, by_rows ? *of_rows : *of_columns);
       if (share > 0 && hold_a_translation(by_rows, side.up_to(share))) return share;
     }

@@ -21,6 +21,8 @@ constexpr std::size_t kGroupRecords = 256;
 constexpr Index kMostAppenders = 8;
 constexpr Bytes kReserve = 256 * kMiB;
 constexpr Seconds kTidyDelay{1};
+// So rewriting a growing segment's index takes a fixed, small part of the loop's time.
+constexpr Seconds kIndexLagPerRecord{0.01};
 // What comes so much later is mostly repair's. In a file of its own, it can go again without a rewrite.
 constexpr Seconds kLateAppend{20};
 // A file is rewritten once trimming has left one part in so many of it unused.
@@ -547,6 +549,7 @@ LocalStore::Slots::iterator LocalStore::forget(Bucket& bucket, Slots::iterator s
   --bucket.state.pieces;
   bucket.state.bytes -= label.size;
   if (!label.home) bucket.state.spare_bytes -= label.size;
+  segment->index_may_lag_until = {};
   mark_untidy(segment);
   tell_watchers(bucket);
   return bucket.slots.erase(slot);
@@ -583,7 +586,8 @@ void LocalStore::mark_untidy(const std::shared_ptr<Segment>& segment) {
 
 void LocalStore::tidy() {
   const auto turn = tidying_.acquire();
-  for (const auto& [name, segment] : std::exchange(untidy_, {})) tidy(*segment);
+  for (const auto& [name, segment] : std::exchange(untidy_, {}))
+    now() < segment->index_may_lag_until ? mark_untidy(segment) : tidy(*segment);
 }
 
 // A failure here leaves a stale file, which the next open() copes with.
@@ -594,6 +598,7 @@ void LocalStore::tidy(Segment& segment) {
     }
     return;
   }
+  segment.index_may_lag_until = now() + kIndexLagPerRecord * segment.records;
   std::ignore = write_index(disk_, segment.name, segment.size, records_in(segment));
 }
 

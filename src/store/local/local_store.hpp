@@ -102,6 +102,7 @@ class LocalStore {
     Index records = 0;      // not yet forgotten
     Bytes last_header = 0;  // where the record begins that this process appended last
     Instant appended_at{};
+    Instant index_may_lag_until{};  // behind what is appended, which a start finds by reading on
     bool appending = false;
     bool has_hole = false;
     bool set_aside = false;

@@ -25,6 +25,9 @@ constexpr Seconds kPutGrace{5};
 // An absent worker may be restarting, and come back with all that it had.
 constexpr Seconds kAbsenceGrace{30};
 constexpr Seconds kRetryAfter{15};
+// While a matrix arrives, some worker reports a change every second, and each inspection has every worker go
+// through all of it. So the next waits in proportion to that work, for kRetryAfter at most.
+constexpr Seconds kDeafPerBlockAndWorker{1e-5};
 // What must be kept waits for the end of a round of inspections, so caches begin no repair later in it.
 constexpr Seconds kTimeForCaches{5};
 constexpr Index kBucketsAtOnce = 4;
@@ -129,7 +132,10 @@ void RepairScanner::scan() {
         kMostBetweenScans * std::max(1.0, double(cluster_map->workers().size()) / kWorkersPerRoutineScan);
     const bool is_due = !listed_at_ || now() - *listed_at_ > (list_is_stale_ ? kLeastBetweenScans : routine);
     if (is_due && has_settled(*cluster_map)) list_watched_buckets(*cluster_map);
-    for (const std::string& bucket : std::exchange(alerted_, {})) watched_buckets_[bucket].due = now();
+    for (const std::string& bucket : std::exchange(alerted_, {})) {
+      WatchedBucket& watched = watched_buckets_[bucket];
+      watched.due = std::min(watched.due.value_or(Instant::max()), std::max(now(), watched.deaf_until));
+    }
     review_hold(*cluster_map);
 
     std::vector<std::string> due;
@@ -230,6 +236,8 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   const Instant began = now();
   const Inventory found = take_inventory(peers_, bucket, {.wait = Peers::Wait::for_failure_timeout});
   protection_checker_.note(bucket, found, began, only_copies ? retention.value() : Retention::keep);
+  const double work = double(found.block_health.size() * found.answered.size());
+  watched.deaf_until = now() + std::min(kRetryAfter, kDeafPerBlockAndWorker * work);
   Purpose purpose = only_copies ? Purpose::copies : Purpose::repair;
   std::vector<BlockId> wanting =
       watched.is_cache ? cache_keeper_.blocks_to_copy(found) : needing_repair(found, purpose);

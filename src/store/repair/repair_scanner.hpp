@@ -23,6 +23,7 @@ class RepairScanner {
   };
   struct WatchedBucket {
     std::optional<Instant> due;
+    Instant deaf_until{};                  // an alert takes effect only then
     std::map<BlockId, Want> wants;         // the blocks that need repair
     std::optional<std::uint64_t> safe_in;  // the membership in which it last needed no draining worker
     bool counts = false;                   // it has been listed or inspected

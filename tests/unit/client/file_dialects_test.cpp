@@ -119,6 +119,33 @@ TEST(Tables, CoordinatesUnderTheirHeadingAreNoLoadCase) {
   EXPECT_EQ(read("x\n0.5\n2\n"), "0.5; 2");
 }
 
+TEST(Tables, CoordinatesAreKnownByTheHeadingsThatProgramsGiveThem) {
+  for (const std::string heading : {"xcoord", "Points:0", "Points_2", "COORD.COOR1", "X Location (m)",
+                                    "nodePosY", "Centroid[X] (m)", "coordz", "x1", "point_x", "Depth [m]"}) {
+    EXPECT_THAT(read(heading + ",load\n0.1,0.5\n0.3,2\n"), HasSubstr("may hold coordinates")) << heading;
+    EXPECT_THAT(read("load," + heading + "\n0.1,0.5\n0.3,2\n"), HasSubstr("may hold coordinates")) << heading;
+  }
+  for (const std::string heading : {"position 1,position 2", "point load,wind", "point 1,point 2", "px,py",
+                                    "ux [m],uy [m]", "Force:0,Force:1", "LC1,LC2", "max,min", "center,edge"})
+    EXPECT_EQ(read(heading + "\n0.1,0.5\n0.3,2\n", "order=C"), "0.1 0.5; 0.3 2") << heading;
+}
+
+TEST(Tables, ANumberThatRepeatsForANodesUnknownsIsNoLoadCaseUnderAnyHeading) {
+  const auto table = [](const std::function<int(int)>& first, const std::function<int(int)>& second) {
+    std::string text;
+    for (int row = 0; row < 90; ++row) text += fmt::format("{}.5 {}.25\n", first(row), second(row));
+    return read(text);
+  };
+  const auto coordinate = [](int row) { return row / 3 * (row / 3) % 7; };
+  const auto load = [](int row) { return row * row % 11; };
+  const auto gravity = [](int row) { return row % 3 == 2 ? -9 : 0; };
+  EXPECT_THAT(table(coordinate, load), HasSubstr("column 1 whose numbers repeat"));
+  EXPECT_THAT(table(gravity, coordinate), HasSubstr("column 2 whose numbers repeat"));
+  for (const std::string& text :
+       {table(gravity, load), table(coordinate, coordinate), table([](int row) { return row / 30; }, load)})
+    EXPECT_THAT(text, testing::StartsWith("0.5 0.25; "));
+}
+
 TEST(Tables, TheNumbersOfNodesMayHaveGapsAndComeInAnyOrder) {
   const auto beside_loads = [](const std::function<int(int)>& first) {
     std::string text;

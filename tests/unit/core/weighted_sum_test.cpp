@@ -29,6 +29,13 @@ TEST(WeightedSum, IsExactForAnyLengthAndForTheLargestWords) {
       add_line(sum, outer, weights.data(), numbers.data(), count);
       for (const int place : {3, 2, 1, 0}) found = found << 64 | sum[place];
       EXPECT_EQ(found, expected) << count;
+
+      const std::vector<std::uint64_t> reversed(weights.rbegin(), weights.rend());
+      std::array<WeightedSum, 2> both = {};
+      WeightedSum other = {};
+      add_line(both, {~outer | 1, outer}, {reversed.data(), weights.data()}, numbers.data(), count);
+      add_line(other, ~outer | 1, reversed.data(), numbers.data(), count);
+      EXPECT_EQ(both, (std::array{other, sum})) << count;
     }
   }
 }

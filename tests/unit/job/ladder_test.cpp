@@ -264,6 +264,19 @@ TEST(LowRankLadder, RepeatsTheRungWhoseCheckpointWasLost) {
               ElementsAre("0.0003 512", "3e-05 512", "3e-05 512"));
 }
 
+TEST(LowRankLadder, AFaultCostsNeitherARungNorItsRounds) {
+  for (const char* outcome : {"checkpoint_lost", "diverged"}) {
+    pb::Job job = job_of(105'000);
+    pb::Attempt first = *scheduler::next_attempt(job, 3e-4);
+    first.set_skeleton_levels(2), first.set_compressed_bytes(1), first.set_outcome(outcome);
+    *job.add_attempts() = first;
+    const pb::Attempt second = *scheduler::next_attempt(job);
+    EXPECT_EQ(second.method(), pb::LOW_RANK);
+    EXPECT_EQ(second.tolerance(), first.tolerance());
+    EXPECT_EQ(scheduler::skeleton_levels(job, second, Settings()), 2);
+  }
+}
+
 TEST(LowRankLadder, AnswersGrowthWithNarrowerTilesIfDenseIsForbidden) {
   EXPECT_THAT(climb(only_low_rank(job_of(4000, 256)), {"growth", "growth", "growth"}),
               ElementsAre("0.0003 256", "0.0003 64", "0.0003 16", "3e-05 16"));
@@ -393,7 +406,7 @@ TEST(Ladder, TakesTheFp64RungOnceAndThenGoesOnAsIfNothingHadGivenWay) {
   EXPECT_THAT(climb_with_fp64({soft, rough, rough}),
               ElementsAre(kFirst, tight, "LOW_RANK FP64 1e-12", "DENSE FP64"));
   EXPECT_THAT(climb_with_fp64({soft, {"checkpoint_lost"}}),
-              ElementsAre(kFirst, tight, "LOW_RANK FP64 1e-12"));
+              ElementsAre(kFirst, tight, "LOW_RANK FP64 rounds 1e-12"));
 }
 
 TEST(Ladder, TriesTheFp64RungBeforeGoingDenseIfALargeModelLostItsProbe) {

@@ -292,6 +292,22 @@ TEST_F(CodedSource, HasTheSameLargestEntriesByItsBoundsInAnyScaling) {
   });
 }
 
+TEST_F(CodedSource, IsSurveyedAtOnceForASolveThoughItsSurveyOnArrivalStandsStill) {
+  run([&](store::Store& store, const Rows& rows) {
+    world::Node& machine = cluster.world.node("w0000");
+    StripSurveys surveys;
+    machine.set_slowdown(1e6);
+    surveys.watch(store, kBucket, cut);
+    sleep_for(Seconds(1));
+    machine.set_slowdown(1);
+    ASSERT_FALSE(surveys.known(shape, strip(kStrip)));
+    const Instant began = now();
+    EXPECT_TRUE(surveys.of(rows, rows.parts()[0]));
+    EXPECT_LT(Seconds(now() - began).count(), 1);  // on the simulation's clock
+    EXPECT_TRUE(surveys.known(shape, strip(kStrip)));
+  });
+}
+
 TEST_F(CodedSource, GivesASampleOfFewRowsFromFewSlabs) {
   run([&](store::Store&, const Rows& rows) {
     const Matrix<double> sample = read_sample<double>(rows, {.most_rows = 5, .most_bytes = 1});

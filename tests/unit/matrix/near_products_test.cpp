@@ -94,14 +94,21 @@ Index halves_in_right_products(double imaginary_share, Index columns) {
     x.data[k] = y.data[k] * std::ldexp(1.0, scaling.col_exponents[k % kOrder]);
   const Rows rows(source, {Part{}}, 1);
 
-  const Buffer bytes = multiply_nearly<E>(rows, rows.parts(), scaling, std::array{View<const E>(x)})[0];
   const Bytes of_signed = kSide * columns * Bytes(sizeof(E));
   const auto exact = Products<E>::zeros(kSide, columns, numeric::Summation::working);
   numeric::multiply_rows<E>(scaling, 0, strip, x, exact.signed_sum, exact.absolute_sum);
-  expect_near<E>(
-      {{bytes, kSide, columns}, {bytes.slice(of_signed, bytes.size() - of_signed), kSide, columns}}, exact, 0,
-      0x1p-50);
-  EXPECT_GT(std::min(source->by_factors, source->exactly), 0);
+  const auto leaves_decoded_for = [&](numeric::Summation summation, double rounding) {
+    source->by_factors = source->exactly = 0;
+    const Buffer bytes =
+        multiply_nearly<E>(rows, rows.parts(), scaling, std::array{View<const E>(x)}, summation)[0];
+    expect_near<E>(
+        {{bytes, kSide, columns}, {bytes.slice(of_signed, bytes.size() - of_signed), kSide, columns}}, exact,
+        0, rounding);
+    EXPECT_GT(std::min(source->by_factors, source->exactly), 0);
+    return source->exactly;
+  };
+  const Index decoded = leaves_decoded_for(numeric::Summation::near, 0x1p-50);
+  EXPECT_LE(leaves_decoded_for(numeric::Summation::coarse, 0x1p-50 * numeric::kCoarseness), decoded);
 
   numeric::AdjointProducts<E> nearly(scaling, y), exactly(scaling, y);
   exactly.add_rows({0, kOrder}, 0, strip);

@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
 #include "tests/unit/node/cluster.hpp"
 
@@ -70,6 +71,39 @@ TEST_F(LargeCluster, WhoseFirstPacketsAreSlowStartsLosesOnlyAKilledWorkerAndFall
     peers.clear();
     sleep_for(Seconds(30));
     for (const auto& [worker, others] : peers) EXPECT_LE(others.size(), 16) << worker;
+  });
+}
+
+TEST(ManyWorkers, TheHolderOfTheRoleCoordinatesNoLargeJobAndItsLossCostsNoneAnEpoch) {
+  Cluster cluster{1, 9};
+  cluster.settings.low_rank_from_n = 100;
+  System system("job", 800, 1, "dam");
+  system.submission.options.set_method(pb::LOW_RANK);
+  const auto job = [&] {
+    return control::decode<pb::JobRecord>(cluster.etcd.entries(control::kJobs.all())[0]).job();
+  };
+  const auto holder = [&] {
+    return cluster.etcd.entries(control::KeyRange::only(control::kCoordinatorKey)).at(0).value;
+  };
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    cluster.world.conditions().work_time = Seconds(0.5);
+    cluster.commit("a1", system).value();
+    ASSERT_TRUE(world::eventually([&] { return !job().attempts().empty(); }));
+    const std::string first = job().coordinator();
+    EXPECT_NE(first, holder());
+    cluster.world.node(first).crash();
+    ASSERT_TRUE(
+        world::eventually([&] { return !job().recoveries().empty() && job().coordinator() != first; }));
+    const std::string second = job().coordinator(), deposed = holder();
+    EXPECT_NE(second, deposed);
+    cluster.world.node(deposed).pause();
+    ASSERT_TRUE(world::eventually([&] { return holder() != deposed; }));
+    cluster.world.node(deposed).resume();
+    ASSERT_EQ(job().state(), pb::RUNNING);
+    cluster.world.conditions().work_time = Seconds(0.001);
+    ASSERT_TRUE(world::eventually([&] { return job().state() == pb::SOLVED; }));
+    EXPECT_EQ(job().coordinator(), second);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "numeric/low_rank/fine/strip.hpp"
 #include "scheduler/low_rank_cost_model.hpp"
 
 namespace farsolve::scheduler {
@@ -66,6 +67,23 @@ TEST(Cost, AFewJobsTeachItToPredictAnotherOnSlowLinks) {
   EXPECT_NEAR(error_at(56'000), 1, 0.2);
 }
 
+TEST(CostModel, AMatrixTooSmallForSketchesHasAFineCopySinceItMayBeAHardModel) {
+  const auto tolerance_for = [](Index n, Index workers) {
+    const Hardware hardware{.speed = {65e9, 130e9},
+                            .worker_bytes_per_s = 200e6,
+                            .link_bytes_per_s = 5e9,
+                            .workers = workers,
+                            .sites = 4,
+                            .memory = 3 * kGiB};
+    return low_rank::fine_tolerance_for({n, pb::FP32, pb::FLOAT64, pb::LOW_RANK}, 1,
+                                        {.workers = workers, .sites = 4, .panel_width = 512}, hardware);
+  };
+  for (const Index workers : {4, 16}) {
+    EXPECT_GT(tolerance_for(16'000, workers), 0) << workers;
+    EXPECT_EQ(tolerance_for(4'000, workers), 0) << workers;
+  }
+}
+
 TEST(CostModel, AFineCopyIsKeptOnlyWhereItPays) {
   const auto tolerance_for = [](Index n, Index right_hand_sides, const auto& change) {
     Hardware hardware{.speed = {65e9, 130e9},
@@ -85,6 +103,20 @@ TEST(CostModel, AFineCopyIsKeptOnlyWhereItPays) {
   EXPECT_EQ(tolerance_for(250'000, 1, [](Hardware& slow) { slow.link_bytes_per_s = 25e6; }), 0);
   EXPECT_EQ(tolerance_for(250'000, 1, [](Hardware& small) { small.memory = 500 * kMiB; }), 0);
   EXPECT_LT(tolerance_for(250'000, 500, usual), tolerance_for(250'000, 1, usual));
+}
+
+TEST(CostModel, ACodedMatrixOnALargeTeamHasAFineCopyOfSixDigits) {
+  const Hardware hardware{.speed = {65e9, 130e9},
+                          .worker_bytes_per_s = 120e6,
+                          .link_bytes_per_s = 5e9,
+                          .workers = 256,
+                          .sites = 4,
+                          .memory = 4 * kGiB * 5 / 6};
+  Problem problem{60'000, pb::FP32, pb::COMPLEX128, pb::LOW_RANK};
+  const Team team{.workers = 92, .sites = 4, .panel_width = 600};
+  EXPECT_EQ(low_rank::fine_tolerance_for(problem, 1, team, hardware), 0);
+  problem.is_coded = true;
+  EXPECT_EQ(low_rank::fine_tolerance_for(problem, 1, team, hardware), numeric::low_rank::kSixDigits);
 }
 
 TEST(CostModel, KeepsAFineCopyOfRowsThatOneSiteMustReadFromItsDisks) {

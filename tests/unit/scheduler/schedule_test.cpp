@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
 #include <ranges>
+
+#include "scheduler/memory_model.hpp"
 
 namespace farsolve::scheduler {
 namespace {
@@ -447,6 +450,80 @@ TEST_F(FullSize, ThreeJobsFactorSideBySideOnDifferentTeams) {
     for (const std::string& name : job(id).low_rank_allocation().team()) ++teams[name];
     EXPECT_EQ(std::ranges::count(teams | std::views::values, 1), std::ssize(teams)) << id;
   }
+  EXPECT_EQ(start_next(), "none");
+}
+
+// Coded matrices of different users, each on a team that is drawn by chance.
+class Peak : public FullSize {
+ protected:
+  Peak() {
+    for (Member& worker : workers) worker.memory = 3900 * kMiB;
+  }
+
+  void add_coded(const std::string& id, Index n, Dtype dtype, Index team) {
+    pb::Job& outline = add(id, n, id).outline;
+    outline.mutable_matrix()->set_dtype(dtype), outline.mutable_matrix()->mutable_coding();
+    outline.set_reserved_for(pb::LOW_RANK);
+    std::vector<Member> drawn = workers;
+    for (Index i = 0; i < team; ++i) {
+      std::swap(drawn[i], drawn[i + random() % (drawn.size() - i)]);
+      outline.mutable_affinity()->add_team(drawn[i].name);
+    }
+  }
+
+  Index start_all() {
+    Index started = 0;
+    while (start_next() != "none") ++started;
+    return started;
+  }
+
+  void end_oldest() { queue.erase(queue.begin()); }
+
+  std::mt19937 random;
+};
+
+TEST_F(Peak, EachLargeJobRunsOnItsTeamInItsTurnAndFewAtOnce) {
+  const std::vector<std::tuple<Index, Dtype, Index>> jobs{
+      {105'000, pb::COMPLEX128, 162}, {105'000, pb::COMPLEX128, 162}, {60'000, pb::COMPLEX128, 70},
+      {80'000, pb::FLOAT64, 74},      {105'000, pb::COMPLEX128, 162}, {60'000, pb::COMPLEX128, 70},
+      {120'000, pb::FLOAT64, 124},    {150'000, pb::FLOAT64, 158},    {250'000, pb::FLOAT64, 222},
+      {105'000, pb::COMPLEX128, 162}, {60'000, pb::COMPLEX128, 70},   {80'000, pb::FLOAT64, 74}};
+  for (const auto& [n, dtype, team] : jobs) add_coded(std::to_string(queue.size()), n, dtype, team);
+  for (std::size_t next = 0; next < jobs.size(); end_oldest()) {
+    for (std::string id; (id = start_next()) != "none"; ++next) {
+      EXPECT_EQ(id, std::to_string(next));
+      EXPECT_THAT(allocation, testing::UnorderedElementsAreArray(job(id).affinity().team()));
+    }
+    EXPECT_THAT(std::ranges::count(queue, true, &QueuePlace::running),
+                testing::AllOf(testing::Ge(3), testing::Le(6)));
+  }
+}
+
+TEST_F(Peak, SmallJobsAndLoadCasesWaitForNoLargeJob) {
+  for (int i = 0; i < 8; ++i) add_coded(std::to_string(i), 105'000, pb::COMPLEX128, 162);
+  ASSERT_LT(start_all(), 8);
+  for (QueuePlace& place : queue) place.outline.mutable_progress()->set_estimated_remaining_s(1);
+  add("tiny", 500, "tiny");
+  EXPECT_EQ(start_next(), "tiny");
+  std::erase_if(queue, [](const QueuePlace& place) { return place.id == "tiny"; });
+  add_coded("small", 16'000, pb::FLOAT64, 16);
+  EXPECT_EQ(start_next(), "small");
+  std::erase_if(queue, [](const QueuePlace& place) { return place.id == "small"; });
+  add_coded("loads", 250'000, pb::FLOAT64, 222);
+  job("loads").set_matrix_of("earlier");
+  job("loads").mutable_affinity()->set_factored_by(pb::LOW_RANK);
+  *job("loads").mutable_allocation() = job("loads").affinity().team();
+  EXPECT_EQ(start_next(), "loads");
+}
+
+TEST_F(Peak, AJobThatIsCrowdedOutComesBackFirstAndInTheEndAlone) {
+  for (int i = 0; i < 8; ++i) add_coded(std::to_string(i), 105'000, pb::COMPLEX128, 162);
+  const Index company = start_all() - 1;
+  job("0").set_crowded_out(kMostCrowdedOut);
+  queue[0].running = false;
+  std::ranges::stable_partition(queue, &QueuePlace::running);
+  for (Index left = company; left > 0; --left, end_oldest()) EXPECT_EQ(start_next(), "none");
+  EXPECT_EQ(start_next(), "0");
   EXPECT_EQ(start_next(), "none");
 }
 

@@ -76,7 +76,7 @@ EpochRun::EpochRun(const EpochContext& context)
                                    carried_.fault ? carried_.fault->unnoticed : Seconds());
 }
 
-EpochRun::~EpochRun() { worker_group_.end_epoch(keep_tiles_, solved_); }
+EpochRun::~EpochRun() { worker_group_.end_epoch(keep_tiles_, solved_, gives_way_); }
 
 EpochRun::Ending EpochRun::run() {
   std::optional<Ending> ending;
@@ -96,11 +96,14 @@ EpochRun::Ending EpochRun::run() {
   race({do_work, watch, [this] { keep_record(); }, [this] { carried_.reply_cache.keep_saving(); }}).value();
   update_record();
   const auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending);
-  keep_tiles_ = !attempt_failure || attempt_failure->keeps_tiles || !may_factor();
+  gives_way_ = attempt_failure && attempt_failure->crowded;
+  keep_tiles_ = !attempt_failure || attempt_failure->keeps_tiles || gives_way_ || !may_factor();
   // They are another matrix's.
   if (attempt_failure && borrows()) carried_.analysis.reset(), carried_.scaling.reset();
   solved_ = std::holds_alternative<Solution>(*ending);
   if (solved_) complete_checkpoint();
+  // Factors that have answered its passengers are not to blame, and the next load cases want them.
+  keep_tiles_ |= passengers_ && passengers_->has_answers();
   return std::move(*ending);
 }
 
@@ -124,6 +127,7 @@ void EpochRun::update_record() {
   if (std::exchange(lost_workers_, lost) != lost && carried_.rhs) carried_.rhs->clock().note_trouble();
   carried_.reply_cache.add_to(*job.mutable_progress(), !is_held_);
   if (!carried_.fault) add_lost_work(job, carried_.reply_cache.take_lost_work());
+  if (!carried_.fault && carried_.rhs) add_lost_work(job, carried_.rhs->take_lost_work());
   update_progress();
   pb::Timing& timing = *job_journal_.job().mutable_timing();
   const double elapsed = (gap - outage).count();
@@ -185,7 +189,7 @@ void EpochRun::fetch_right_hand_sides() {
 
 void EpochRun::restore_right_hand_sides() {
   pb::Job& job = job_journal_.job();
-  add_lost_work(job, carried_.rhs.emplace(services_, job).lost_work());
+  add_lost_work(job, carried_.rhs.emplace(services_, job).take_lost_work());
   if (!job.recoveries().empty()) update_record();  // so that no record has it both as lost and as unsaved
 }
 

@@ -138,7 +138,7 @@ class EpochRun {
   std::optional<Passengers> passengers_;
   Instant clock_;           // up to when the phases' times are counted
   Index lost_workers_ = 0;  // at that time
-  bool keep_tiles_ = true;
+  bool keep_tiles_ = true, gives_way_ = false;
   bool solved_ = false;
   bool is_held_ = false;
 };

@@ -4,6 +4,7 @@
 #include "core/runtime/log.hpp"
 #include "job/protocol/decoding_time.hpp"
 #include "job/protocol/packed_columns.hpp"
+#include "job/protocol/refinement_memory.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 
 namespace farsolve::job {
@@ -30,6 +31,17 @@ constexpr Seconds kTimeToStoreBlock{10};
 constexpr Index kFewestColumnsToShare = 4;
 // They may have to wait for the shelves to be filled.
 constexpr Patience kPatienceWithSolver{Seconds(0.2), Seconds(5)};
+// The passes over a large coded matrix cost more than a few columns' bytes do. Twins share their strips only
+// for a batch that is alone, and with the transpose every batch decodes A. See journal/4371.
+constexpr Index kLeastLargeN = 20'000, kMostKeptTogether = 8;
+// The verdict's columns take as much of a first batch's memory.
+constexpr Index kRhsOfVerdict = 3;
+
+bool is_best_kept_together(const Services& services, const pb::Job& job, const matrix::Shape& shape) {
+  return shape.is_coded() && job.n() >= kLeastLargeN && job.rhs_count() <= kMostKeptTogether &&
+         job.rhs_count() + kRhsOfVerdict <=
+             services.refinement_memory.most_rhs(job, *job.attempts().rbegin());
+}
 
 Index full_width(const Settings& settings, const pb::Job& job) {
   return std::max<Index>(1, settings.batch_bytes / (job.n() * entry_bytes(job.dtype())));
@@ -198,6 +210,7 @@ Index Helpers::best_width() {
   const Bytes column = job_.n() * entry_bytes(job_.dtype());
   const Index full = full_width(services_.settings, job_), least = least_width(services_.settings, job_);
   if (!are_expected(services_.settings, job_)) return least;
+  if (is_best_kept_together(services_, job_, matrix_.shape())) return job_.rhs_count();
   ranking_ = rank_by_pace(worker_group_.peers(), common_.epoch(), candidates());
   const Index waves = ceil_div(job_.rhs_count() * column, room_for_x());
   const Index most = job_.options().transpose() ? kTransposedBatchesThatPay : kBatchesThatPay;

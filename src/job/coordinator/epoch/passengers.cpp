@@ -59,6 +59,7 @@ std::function<void()> Passengers::share(numeric::RemoteSystem<E>& system) {
       job.mutable_attempts(0)->set_passes(findings.passes);
       job.mutable_timing()->set_refine_s(Seconds(now() - began).count());
       seat.is_solved = findings.verdict == numeric::Verdict::solved;
+      has_answers_ |= seat.is_solved;
     });
     --searches_;
   };

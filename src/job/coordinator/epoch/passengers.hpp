@@ -17,7 +17,7 @@ class Passengers {
   template <numeric::Entry E>
   std::function<void()> share(numeric::RemoteSystem<E>& system);
   void driver_is_done() { --searches_; }
-  bool has_answers() const { return std::ranges::any_of(seats_, &Seat::is_solved); }
+  bool has_answers() const { return has_answers_; }
 
   // Hands over the answers, with what the driver's record says of the factors.
   void set_down(const pb::Job& driver);
@@ -32,6 +32,7 @@ class Passengers {
   const Services& services_;
   std::vector<Seat> seats_;
   Index searches_ = 1;
+  bool has_answers_ = false;
 };
 
 }  // namespace farsolve::job

@@ -19,7 +19,7 @@ class RightHandSides {
 
   bool serves(const pb::Attempt& attempt) const { return attempt.factors() == factors_ && !damaged_; }
   // The refinement that was done before, and is not among them.
-  Seconds lost_work() const { return saved_.lost_work(); }
+  Seconds take_lost_work() { return saved_.take_lost_work(); }
   // Says how many are solved, and adds the time of the others to a fresh estimate for the factorisation.
   void add_to(pb::Progress& progress) const;
   WorkClock& clock() { return saved_.clock(); }

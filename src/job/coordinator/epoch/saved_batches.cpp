@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "core/validation.hpp"
+#include "job/coordinator/epoch/helpers.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -50,12 +51,15 @@ SavedBatches::SavedBatches(const Services& services, const pb::Job& job)
       subject_(subject_of_saved_work(job)),
       n_(job.n()),
       count_(job.rhs_count()),
-      entry_bytes_(entry_bytes(job.dtype())) {}
+      entry_bytes_(entry_bytes(job.dtype())),
+      has_helpers_(job.attempts().rbegin()->method() == pb::LOW_RANK &&
+                   Helpers::are_expected(services.settings, job)) {}
 
 std::vector<SavedBatches::Solved> SavedBatches::restore(const pb::Progress& progress,
                                                         const Columns& columns) {
   std::vector<Solved> restored;
-  lost_work_ = Seconds(progress.unsaved_refinement_s());
+  (has_helpers_ ? in_doubt_ : lost_work_) = Seconds(progress.unsaved_refinement_s());
+  behind_ = progress.solved_rhs_count();
   const Instant began = now();
   const auto named = progress.saved_batches();  // the record changes meanwhile
   for (const pb::SavedBatch& saved : named) {
@@ -65,6 +69,7 @@ std::vector<SavedBatches::Solved> SavedBatches::restore(const pb::Progress& prog
     if (batch) {
       restored.push_back(*batch);
       saved_.push_back(saved);
+      behind_ -= batch->rhs_range.count;
     } else {
       lost_work_ += Seconds(saved.work_s());
     }
@@ -109,8 +114,10 @@ std::optional<SavedBatches::Solved> SavedBatches::put_back(const pb::SavedBatch&
 }
 
 void SavedBatches::add(RhsRange rhs_range, const RefinedBatch& batch) {
-  unsaved_[rhs_range.first] = {rhs_range, batch.findings, batch.checksum_change,
-                               clock_.end_lap(far_behind())};
+  const Seconds lap = clock_.end_lap(far_behind()),
+                repeated = behind_ > 0 ? std::min(lap, in_doubt_) : Seconds();
+  lost_work_ += repeated, in_doubt_ -= repeated, behind_ -= rhs_range.count;
+  unsaved_[rhs_range.first] = {rhs_range, batch.findings, batch.checksum_change, lap};
 }
 
 Seconds SavedBatches::unsaved_work() const {

@@ -31,8 +31,9 @@ class SavedBatches {
 
   // Puts into `rows` the batches that the record names, as far as they can be read and are of that b.
   std::vector<Solved> restore(const pb::Progress& progress, const Columns& columns);
-  // What earlier coordinators had refined beyond those.
-  Seconds lost_work() const { return lost_work_; }
+  // Of what earlier coordinators had refined beyond those, since the last call. Helpers go on from their
+  // saved iterates, so their batches count only for the time that it takes to get as far again.
+  Seconds take_lost_work() { return std::exchange(lost_work_, {}); }
 
   // Each add() ends one of its laps.
   WorkClock& clock() { return clock_; }
@@ -65,7 +66,9 @@ class SavedBatches {
   std::vector<pb::SavedBatch> saved_;
   std::map<Index, Solved> unsaved_;  // by their first right-hand side
   Index own_ = -1;
-  Seconds lost_work_{};
+  const bool has_helpers_;
+  Seconds lost_work_{}, in_doubt_{};
+  Index behind_ = 0;  // right-hand sides that an earlier coordinator had more
   WorkClock clock_;
   Instant next_try_{};
   Semaphore saving_{1};

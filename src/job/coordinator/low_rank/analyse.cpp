@@ -1,5 +1,7 @@
 #include "job/coordinator/low_rank/analyse.hpp"
 
+#include "core/probe.hpp"
+#include "job/passes/hedged_request.hpp"
 #include "matrix/sample.hpp"
 #include "numeric/low_rank/compression/sample_places.hpp"
 #include "numeric/low_rank/ordering/lifting.hpp"
@@ -10,6 +12,9 @@ namespace {
 
 // Of a strip's slabs. A glance looks at few columns, but for a sparse matrix, whose slabs all fit in this.
 constexpr Bytes kBytesForGlance = 12 * kMiB;
+// If other workers are late with a sample's rows, or fail, the rows after those serve as well.
+constexpr Index kMostSamples = 3;
+constexpr Seconds kLateGlance{1}, kLateSample{4};
 
 Surveyor surveyor_of(DistributedMatrix& matrix) {
   const auto find_neighbours = [&matrix](const numeric::Scaling& scaling) {
@@ -27,31 +32,49 @@ Surveyor surveyor_of(DistributedMatrix& matrix) {
   return surveyor;
 }
 
-Sampled sample(const Services& services, const Input& input, const pb::Job& job, Index count, double place) {
-  const matrix::Shape& shape = input.shape();
-  const std::vector<matrix::Part> parts = input.sample(ceil_div(count, shape.rows.largest()), place);
-  const matrix::Rows rows(open_source(services, job, input.patch_holders()), parts, std::ssize(parts));
+Sampled judge(const matrix::Rows& rows, Index count) {
   matrix::TileScan scan{count};
-  if (count <= numeric::low_rank::kGlanceRows) scan.most_bytes = kBytesForGlance;
-  return with_entry(shape.dtype, [&]<class E>(E) {
+  if (count <= numeric::low_rank::kGlanceRows) scan.most_bytes = kBytesForGlance, scan.lane = Lane::step;
+  return with_entry(rows.shape().dtype, [&]<class E>(E) {
     const numeric::Matrix<E> columns = matrix::read_sample<E>(rows, scan);
     Sampled sampled;
-    offload(Lane::compute, [&] { sampled = judge_sample<E>({columns.data, columns.cols, columns.rows}); });
+    offload(scan.lane, [&] { sampled = judge_sample<E>({columns.data, columns.cols, columns.rows}); });
     return sampled;
   });
+}
+
+Sampled sample(const Services& services, const Input& input, const pb::Job& job, Index count, double place) {
+  const Index parts = ceil_div(count, input.shape().rows.largest());
+  const auto source = open_source(services, job, input.patch_holders());
+  const auto is_elsewhere = [&](const matrix::Part& part) {
+    return !part.digest.empty() && std::ranges::count(part.holders, services.directory.self().name) == 0;
+  };
+  const Index samples = std::ranges::any_of(input.sample(parts, place), is_elsewhere)
+                            ? std::clamp<Index>(input.shape().parts() / parts, 1, kMostSamples)
+                            : 1;
+  Sampled first;
+  hedged_request(samples, count <= numeric::low_rank::kGlanceRows ? kLateGlance : kLateSample,
+                 [&](Index turn) {
+                   if (turn > 0) probe("low_rank.sampled_other_rows");
+                   first = judge({source, input.sample(parts, place, turn), parts}, count);
+                   return Buffer();
+                 })
+      .value();
+  return first;
 }
 
 }  // namespace
 
 std::optional<double> sample_tolerance(const Services& services, const Input& input, const pb::Job& job) {
   return numeric::low_rank::sample_tolerance(
-      job.n(), [&](Index count, double place) { return sample(services, input, job, count, place); });
+      job.n() * numbers_per_entry(input.shape().dtype),
+      [&](Index count, double place) { return sample(services, input, job, count, place); });
 }
 
 std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width) {
   const auto equilibrations = matrix.equilibrate();
   numeric::Scaling scaling;
-  offload(Lane::compute, [&] { scaling = equilibrations.by_largest.scaling(); });
+  offload(Lane::step, [&] { scaling = equilibrations.by_largest.scaling(); });
   if (auto attempt_failure = flaw_in(scaling)) return *attempt_failure;
   return analyse(surveyor_of(matrix), std::move(scaling), equilibrations.by_sum, width);
 }

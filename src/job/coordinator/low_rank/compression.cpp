@@ -29,8 +29,10 @@ constexpr double kCoordinatorsShare = 0.45;
 constexpr double kMoreForQuickest = 0.2;
 // Of a strip: so much of its share must be left, for a worker to get one because it has the rows.
 constexpr double kLeastRoom = 0.5;
-// With so many workers there are so many patches that both holders of one are often paused.
+// With so many workers there are so many patches that both holders of one are often paused. But a third is
+// worth only so small a part of their memory (journal/4341).
 constexpr Index kWorkersForThirdHolder = 48;
+constexpr Bytes kMemoryPerThreeCopies = 24;
 // So many mostly wait during the skeleton rounds. Each patch's first holder is then filled beside those, if
 // it has ample memory, so that the first product need not wait for it.
 constexpr Index kWorkersIdleInRounds = 48;
@@ -74,10 +76,13 @@ void favour_the_quick(std::vector<double>& shares, const std::vector<double>& pa
 
 // A second holder mostly hides pauses. Without those, it would cost a model's job more than making the copy
 // did.
-Index fine_copies(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt) {
+Index fine_copies(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt,
+                  Bytes size) {
   if (settings.twins == 0) return 1;
   if (worker_group.paused_share() < settings.least_paused_share) return attempt.cross() ? 1 : 2;
-  return worker_group.size() >= kWorkersForThirdHolder ? 3 : 2;
+  Bytes memory = 0;
+  for (const Member& member : worker_group.members()) memory += member.memory;
+  return worker_group.size() >= kWorkersForThirdHolder && 3 * size <= memory / kMemoryPerThreeCopies ? 3 : 2;
 }
 
 // What the rounds of the strips that were just compressed took: the median, and the most.
@@ -337,12 +342,14 @@ void Compression::await_failure() {
 // rung's copy, so that is made again even if nothing is left of it.
 void Compression::place_fine_copy(const Tiling& tiling) {
   const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
-  FineSize size{0, 0, fine_copies(services_.settings, worker_group_, job_journal_.attempt())};
+  FineSize size{};
   for (const auto& [strip, made] : made_) {
     if (!(made.fine_tolerance() > 0)) return;
     size.bytes += made.fine_bytes();
     size.tolerance = std::max(size.tolerance, made.fine_tolerance());
   }
+  size.copies = fine_copies(services_.settings, worker_group_, job_journal_.attempt(),
+                            std::max(size.bytes, job_journal_.attempt().fine_bytes()));
   if (!fine_layout_ && made_.empty()) {
     const pb::Attempt& attempt = job_journal_.attempt();
     if (!scheduler::is_fp64_rung(attempt) || attempt.fine_bytes() == 0) return;

@@ -20,6 +20,7 @@ constexpr double kMostUnsavedAmongMany = 0.05;
 // In which a worker whose call has failed may turn out to be lost.
 constexpr Seconds kTimeToBlame{0.5};
 constexpr double kTimeoutsToBlame = 2;  // likewise, one that has been cut off
+constexpr Index kTriesToPrepare = 3;    // so that a broken connection ends no epoch
 constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
@@ -95,8 +96,9 @@ EpochRun::Ending Run::work() {
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
   if (auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending)) {
-    attempt_failure->keeps_tiles = rounds_ && compressed_ && !attempt_failure->final &&
-                                   !attempt_failure->passes && !job_journal_.attempt().reused_factors();
+    attempt_failure->keeps_tiles =
+        rounds_ && compressed_ && !attempt_failure->final && !attempt_failure->passes &&
+        !scheduler::is_spoilt(attempt_failure->outcome) && !job_journal_.attempt().reused_factors();
   }
   return std::move(*ending);
 }
@@ -207,12 +209,16 @@ void Run::log_time(std::string_view of, bool did_work) {
 }
 
 // A worker that has died is noticed a moment after its call fails.
-void Run::tell(WorkerId worker, const auto& request) {
-  const auto told = worker_group_.call<wire::Done>(worker, request);
-  if (told) return;
-  race({[&] { worker_group_.peers().await_loss_among(std::array{worker}); }, [] { sleep_for(kTimeToBlame); }})
-      .value();
-  if (!worker_group_.is_lost(worker)) told.value();
+void Run::tell(WorkerId worker, const auto& request, Index tries) {
+  while (tries-- > 0 && !worker_group_.is_lost(worker)) {
+    const auto told = worker_group_.call<wire::Done>(worker, request);
+    if (told) return;
+    race({[&] { worker_group_.peers().await_loss_among(std::array{worker}); },
+          [] { sleep_for(kTimeToBlame); }})
+        .value();
+    if (!worker_group_.is_lost(worker) && (tries == 0 || told.error().code != Code::unavailable))
+      told.value();
+  }
 }
 
 void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
@@ -239,7 +245,7 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
     request.set_self(worker);
     assign(request.mutable_parts(), parts[worker]);
     worker_group_.await_answer_of(worker);
-    tell(worker, request);
+    tell(worker, request, kTriesToPrepare);
     worker_group_.set_prepared(worker);
   });
 }
@@ -302,7 +308,7 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
     carried_.analysis = std::move(analysis), carried_.analysis_is_lifted = true;
   }
   Buffer encoded;
-  offload(Lane::compute, [&] { encoded = encode_analysis(*carried_.analysis); });
+  offload(Lane::step, [&] { encoded = encode_analysis(*carried_.analysis); });
   encoded_analysis_ = encoded;
   if (first_step() == 0) job_journal_.job().mutable_progress()->set_steps(tiling().blocks());
   log_time("Ordering", !carried && origin == 0);
@@ -393,12 +399,24 @@ EpochRun::Ending Run::refine() {
   std::vector<double> paces;
   for (const wire::PollReply& poll_reply : poll_replies_) paces.push_back(poll_reply.reading_bytes_per_s());
   matrix_.relieve_slow_readers(paces);
-  side_by_side([this] { fetch_right_hand_sides(); }, [this] { await_panels(); });
-  if (auto attempt_failure = doomed(job_journal_.attempt(), growth_)) return *attempt_failure;
-  log_time("The tournament LU", first_step() < history_.steps());
   const bool needs_fine_copy = scheduler::is_fp64_rung(job_journal_.attempt());
-  if (needs_fine_copy) compression_.await_replaced_patches();
-  enter_phase("refining");
+  std::optional<AttemptFailure> attempt_failure;
+  const auto await_factors = [&] {
+    side_by_side([this] { fetch_right_hand_sides(); }, [this] { await_panels(); });
+    attempt_failure = doomed(job_journal_.attempt(), growth_);
+    if (attempt_failure) return;
+    log_time("The tournament LU", first_step() < history_.steps());
+    if (needs_fine_copy) compression_.await_replaced_patches();
+    enter_phase("refining");
+  };
+  // They take two passes, while the LU leaves most workers idle. The matrix must be known to have no flaw.
+  const auto find_scales_of_transpose = [this] {
+    const bool is_factoring = may_factor() && first_step() < ring_tiling().blocks();
+    if (job_journal_.job().options().transpose() && is_factoring && !job_journal_.attempt().cross())
+      special_scales();
+  };
+  side_by_side(await_factors, find_scales_of_transpose);
+  if (attempt_failure) return *attempt_failure;
   wire::RefineBatch common;
   common.set_epoch(job_journal_.epoch());
   assign(common.mutable_history(), history_.digests());

@@ -33,7 +33,7 @@ class Run final : public EpochRun {
   Status commit() override { return checkpoint_.commit(); }
 
   void prepare(const std::vector<std::vector<wire::StoredBlock>>& parts);
-  void tell(WorkerId worker, const auto& request);
+  void tell(WorkerId worker, const auto& request, Index tries = 1);
   void record_recovery(const Fault& fault, const pb::Progress& before);
   Ending solve();
   std::optional<AttemptFailure> obtain_analysis();
@@ -59,7 +59,7 @@ class Run final : public EpochRun {
   void count_early_work();
   Seconds write_off_early_work(const Fault& fault);
   static AttemptFailure lost_checkpoint();
-  static AttemptFailure other_skeletons();
+  AttemptFailure other_skeletons() const;
   AttemptFailure await_attempt_failure();
   void record(const wire::PanelReport& report);
   [[noreturn]] void settle_disagreement(const std::string& what);

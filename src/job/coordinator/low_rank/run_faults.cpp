@@ -32,9 +32,15 @@ AttemptFailure Run::lost_checkpoint() {
   return {"checkpoint_lost", "a saved panel could not be read, so it is factored again"};
 }
 
-AttemptFailure Run::other_skeletons() {
+// A slab that is coded anew can make two holders' tiles differ, so the rung begins afresh. If it happens
+// again, or the matrix is raw, a processor is to blame, and the ring takes over the tiles.
+AttemptFailure Run::other_skeletons() const {
   probe("rounds.twins_disagreed");
-  return {"inaccurate", "a skeleton task gave other numbers when it was run again"};
+  const bool may_be_fault =
+      input_.shape().is_coded() &&
+      std::ranges::count(job_journal_.job().attempts(), "diverged", &pb::Attempt::outcome) == 0;
+  return {may_be_fault ? "diverged" : "inaccurate",
+          "a skeleton task gave other numbers when it was run again"};
 }
 
 void Run::record_recovery(const Fault& fault, const pb::Progress& before) {
@@ -117,15 +123,16 @@ bool Run::lacks_workers() const {
   });
 }
 
-// A job that has no other method waits for a shortage to pass.
+// Only factors that would not fit alone cost a rung. A job that has no other method also waits for workers.
 void Run::note_shortage(const std::string& worker, bool crowded) {
   const std::string outgrew = fmt::format("the factors outgrew the memory of {}", worker);
-  if (scheduler::may_go_dense(job_journal_.job()) || (!crowded && !began_short_of_workers_)) {
+  if (!crowded && (scheduler::may_go_dense(job_journal_.job()) || !began_short_of_workers_)) {
     attempt_failure_ = {"out_of_memory", outgrew};
   } else if (!attempt_failure_) {
     attempt_failure_ = {.detail = crowded ? fmt::format("other jobs have taken the memory of {}", worker)
                                           : outgrew + " while other workers were down or draining",
-                        .passes = true};
+                        .passes = true,
+                        .crowded = crowded};
   }
 }
 

@@ -107,6 +107,7 @@ Status JobJournal::copy_into(pb::Job& stored, Index checkpoint_step) const {
   stored.set_reason(job_.reason());
   if (job_.state() == pb::QUEUED) stored.clear_coordinator();
   if (job_.has_reserved_for()) stored.set_reserved_for(job_.reserved_for());
+  stored.set_crowded_out(job_.crowded_out());
   *stored.mutable_allocation() = job_.allocation();
   *stored.mutable_progress() = job_.progress();
   stored.mutable_progress()->set_checkpoint_step(checkpoint_step);

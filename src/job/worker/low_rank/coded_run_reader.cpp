@@ -25,7 +25,7 @@ bool CodedRunReader::Request::is_done() const {
 }
 
 CodedRunReader::CodedRunReader(const matrix::Rows& rows, const Analysis& analysis, const Accuracy& accuracy,
-                               Index threads, Bytes memory)
+                               Index threads, Bytes memory, SpareMemory* budget)
     : rows_(rows),
       tiling_(analysis.tiling),
       places_(analysis,
@@ -33,15 +33,15 @@ CodedRunReader::CodedRunReader(const matrix::Rows& rows, const Analysis& analysi
       near_(rows, analysis, accuracy),
       position_of_(inverse_of(tiling_.rows)),
       most_of_one_(room_for_tiles(rows, memory) / threads),
-      most_kept_(memory / kMemoryPerKept),
       most_packing_(memory / kMemoryPerPacking / threads),
-      room_to_hold_(room_for_tiles(rows, memory)),
+      room_to_keep_(budget, memory / kMemoryPerKept, [this] { kept_.clear(); }),
+      room_to_hold_(budget, room_for_tiles(rows, memory),
+                    [this] {
+                      for (auto& [part, queue] : queues_) queue.held.reset();
+                    }),
       decoding_(threads) {}
 
-void CodedRunReader::drop_kept() {
-  kept_.clear(), kept_bytes_ = 0, room_to_hold_ = 0;
-  for (auto& [part, queue] : queues_) queue.held.reset();
-}
+void CodedRunReader::drop_kept() { room_to_keep_.close(), room_to_hold_.close(); }
 
 void CodedRunReader::read(const matrix::Part& part, Order order, std::vector<WantedRow>& rows) {
   Queue& queue = queues_[part.index];
@@ -64,7 +64,7 @@ void CodedRunReader::take_kept(Request& request) {
   for (WantedRow& row : request.rows) {
     const auto kept = kept_.extract(row.position);
     if (!kept) continue;
-    kept_bytes_ -= kept.mapped().runs.size();
+    room_to_keep_.give_back(kept.mapped().runs.size());
     if (row.runs || kept.mapped().order != request.order || !row.own_tiles.empty()) continue;
     row.runs = kept.mapped().runs;
     probe("low_rank.sketched_row_ahead");
@@ -86,7 +86,7 @@ void CodedRunReader::await_company(Index part) {
     return strips;
   };
   const bool may_be_held =
-      !queue.is_too_large && last_size_ && *last_size_ <= std::min(room_to_hold_, most_of_one_);
+      !queue.is_too_large && last_size_ && *last_size_ <= std::min(room_to_hold_.room(), most_of_one_);
   const auto may_begin = [&] {
     return queue.waiting.empty() || queue.held || may_be_held || (knows_askers && absent().empty()) ||
            std::ranges::any_of(queue.waiting, [](const auto& request) { return request->order.is_first(); });
@@ -109,7 +109,7 @@ auto CodedRunReader::rows_to_sketch_ahead(Index part) -> std::shared_ptr<Request
     ahead->order = request->order;
     for (const WantedRow& row : request->rows) asked.insert(row.position);
   }
-  if (asked.empty() || kept_bytes_ >= most_kept_ || std::exchange(queue.has_sketched_ahead, true))
+  if (asked.empty() || room_to_keep_.room() == 0 || std::exchange(queue.has_sketched_ahead, true))
     return ahead;
   for (const Index row : rows_.shape().rows_of(part)) {
     if (!asked.contains(position_of_[row])) ahead->rows.push_back({position_of_[row]});
@@ -142,8 +142,8 @@ void CodedRunReader::serve(const matrix::Part& part) {
       queue.expected.erase(strip_of(*request));
     }
     for (const WantedRow& row : ahead->rows) {
-      if (row.runs && kept_.try_emplace(row.position, Kept{ahead->order, *row.runs}).second)
-        kept_bytes_ += row.runs->size();
+      if (row.runs && !kept_.contains(row.position) && room_to_keep_.take(row.runs->size()))
+        kept_.emplace(row.position, Kept{ahead->order, *row.runs});
     }
     for (const auto& request : queue.waiting) take_kept(*request);
     queue.waiting.remove_if([](const auto& request) { return request->is_done(); });
@@ -161,7 +161,7 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
   }
   HeldTiles<E> tiles;
   Bytes size = 0;
-  const Bytes room = queue.is_too_large ? -1 : std::min(room_to_hold_, most_of_one_);
+  const Bytes room = queue.is_too_large ? -1 : std::min(room_to_hold_.room(), most_of_one_);
   bool has_terms = false;
   near_.scan<E>(part, [&](Index first_col, const NearTile<E>& tile) {
     visit(first_col, tile);
@@ -174,9 +174,8 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
   });
   if (has_terms) probe("low_rank.runs_from_coded_factors");
   last_size_ = size;
-  queue.is_too_large = size > std::min(room, room_to_hold_);
+  queue.is_too_large = size > room || !room_to_hold_.take(size);
   if (queue.is_too_large) return;
-  room_to_hold_ -= size;
   queue.held = std::make_shared<decltype(Queue::held)::element_type>(std::move(tiles));
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 #include <variant>
 
+#include "core/spare_memory.hpp"
 #include "job/protocol/low_rank_wire.hpp"
 #include "job/worker/low_rank/near_tiles.hpp"
 
@@ -24,7 +25,7 @@ class CodedRunReader {
  public:
   // The rows and the analysis must outlive it. It is made in a fiber.
   CodedRunReader(const matrix::Rows& rows, const Analysis& analysis, const Accuracy& accuracy, Index threads,
-                 Bytes memory);
+                 Bytes memory, SpareMemory* budget = nullptr);
 
   // Fills in the runs of some rows of the part, at least one, which lie in one strip. Throws Failure.
   void read(const matrix::Part& part, Order order, std::vector<WantedRow>& rows);
@@ -76,11 +77,10 @@ class CodedRunReader {
   const ColumnPlaces places_;
   const NearTiles near_;
   const std::vector<Index> position_of_;
-  const Bytes most_of_one_, most_kept_, most_packing_;
+  const Bytes most_of_one_, most_packing_;
   std::map<Index, Queue> queues_;  // by part
   std::map<Index, Kept> kept_;     // by position
-  Bytes kept_bytes_ = 0;
-  Bytes room_to_hold_;              // that is left
+  SpareMemory::Share room_to_keep_, room_to_hold_;
   std::optional<Bytes> last_size_;  // of a part's near tiles
   Seconds last_decoding_{};
   Semaphore decoding_;

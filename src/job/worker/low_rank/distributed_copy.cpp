@@ -13,7 +13,9 @@ using numeric::View;
 
 // A patch that is being filled, or whose only holder is paused, is worth waiting for, but not for ever.
 constexpr Seconds kLongestWait{30};
-constexpr Seconds kBetweenPings{0.1};
+constexpr Seconds kBetweenPings{0.1}, kSilent{0.04};
+// The next product usually follows within so many pings.
+constexpr Index kPingsAfterProduct = 10;
 
 }  // namespace
 
@@ -71,13 +73,27 @@ void DistributedCopy::blame_lost_holder(Seconds within) {
   race({blame, [&] { sleep_for(within); }}).value();
 }
 
+bool DistributedCopy::is_fit_to_relay(WorkerId worker) const {
+  return !peers_.is_lost(worker) && !peers_.is_slow(worker) && peers_.silence(worker) < kSilent;
+}
+
+// So that the next product passes by those that have been paused meanwhile.
+void DistributedCopy::watch(std::set<WorkerId> workers) {
+  watching_.cancel();
+  watching_.spawn([this, workers = std::move(workers)] {
+    for (Index ping = 0; ping < kPingsAfterProduct; ++ping, sleep_for(kBetweenPings)) {
+      for (const WorkerId worker : workers) peers_.probe(worker, kBetweenPings / 2);
+    }
+  });
+}
+
 // The workers after this one in its site, but for those that did not answer last time.
 std::vector<WorkerId> DistributedCopy::choose_relays(Index count) {
   std::vector<WorkerId> relays;
   for (Index i = 1; i < peers_.size() && std::ssize(relays) < count; ++i) {
     const WorkerId worker = (peers_.self() + i) % peers_.size();
     if (!peers_.is_near(worker) || peers_.is_lost(worker) || peers_.is_slow(worker)) continue;
-    if (peers_.silence(worker) < kBetweenPings) relays.push_back(worker);
+    if (is_fit_to_relay(worker)) relays.push_back(worker);
     peers_.probe(worker, kBetweenPings);
   }
   relays.push_back(peers_.self());
@@ -132,7 +148,7 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
     for (Index out = 0; out < outs; ++out) {
       const Index patch = patch_of(in, (out + turn_ / 2) % outs);
       for (const WorkerId holder : layout_.holders[patch]) {
-        if (peers_.is_near(holder) || peers_.is_lost(holder) || peers_.is_slow(holder)) continue;
+        if (peers_.is_near(holder) || !is_fit_to_relay(holder)) continue;
         if (near_relays.try_emplace({in, site_of(patch)}, holder).second) keep.add_pass_on_to(holder);
       }
     }
@@ -140,6 +156,10 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
       std::ignore = peers_.ask_any(keepers, {patience_for(x.cols).quiet / 2}, std::bind_front(give, keep));
     });
   }
+  std::set<WorkerId> relied_on(relays.begin(), relays.end());
+  for (const auto& [place, relay] : near_relays) relied_on.insert(relay);
+  Lateness lateness(outs, Lateness::kAlone);
+  const Patience patience{.quiet = patience_for(x.cols).quiet, .lateness = &lateness};
   const auto add_slice = [&](Index out) {
     const BlockVectors vectors = vectors_of(patch_of(0, out), !plain);
     wire::SumPatches request = common;
@@ -155,7 +175,8 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
     const auto ask = [&](WorkerId adder) { return peers_.call<wire::Done>(adder, request)->payload; };
     const auto& adders =
         layout_.holders[patch_of((out + turn_ / 2 + peers_[peers_.self()].site()) % ins, out)];
-    const Buffer sum = peers_.ask_any(adders, patience_for(x.cols), ask).value();
+    const Buffer sum = peers_.ask_any(adders, patience, ask).value();
+    lateness.note_answer(), relied_on.insert(adders[0]);
     offload(Lane::step, [&] { vectors.add_to<E>(z, sum); });
   };
   const auto give_up = [] {
@@ -163,6 +184,7 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
     throw Failure({Code::unavailable, "a patch has no holder that answers"});
   };
   race({[&] { for_each_index(outs, outs, add_slice).value(); }, give_up}).value();
+  watch(std::move(relied_on));
 }
 
 template numeric::FineCopy<double> DistributedCopy::as_remote();

@@ -13,7 +13,8 @@ namespace farsolve::job::low_rank {
 // The caller sends x once and receives the result once. It gives each slice of x to a *relay* in its own
 // site, which passes it on to one holder in each other site. So it is there when the others fetch it, and a
 // product crosses between sites only once each way. For each slice of the result it asks one holder, which
-// asks the others and adds up their products. Every one of those calls has another worker to turn to.
+// asks the others and adds up their products. Every one of those calls has another worker to turn to, if the
+// first is silent or late (journal/4362).
 class DistributedCopy {
  public:
   // The analysis must outlive it.
@@ -35,6 +36,8 @@ class DistributedCopy {
   void add_tiled_product(numeric::Op op, numeric::View<const E> x, numeric::View<E> z);
   void blame_lost_holder(Seconds within);
   std::vector<WorkerId> choose_relays(Index count);
+  bool is_fit_to_relay(WorkerId worker) const;
+  void watch(std::set<WorkerId> workers);
 
   Peers& peers_;
   const Epoch epoch_;
@@ -45,6 +48,7 @@ class DistributedCopy {
   Semaphore preparing_{1};
   std::optional<Seconds> time_to_blame_;
   bool failed_ = false;
+  Scope watching_;
 };
 
 }  // namespace farsolve::job::low_rank

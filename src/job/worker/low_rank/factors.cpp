@@ -12,7 +12,7 @@ constexpr Index kMemoryPerWindow = 32;
 // Of a worker's memory, for the factors of all its jobs.
 constexpr double kMostMemory = 0.75;
 // For the code, the sockets, and the tasks and messages that are under way.
-constexpr Bytes kLeastReserve = 40 * kMiB, kMostReserve = 192 * kMiB, kMemoryPerReserve = 10;
+constexpr Bytes kLeastReserve = 40 * kMiB, kMostReserve = 512 * kMiB, kMemoryPerReserve = 10;
 // A step is unpacked, relayed, encoded and given parity without asking for room.
 constexpr Bytes kPanelsUnderWay = 6, kMemoryPerPanelsUnderWay = 6;
 constexpr Bytes kBlameless = 16 * kMiB;
@@ -97,7 +97,7 @@ bool Factors::has_spare_room(Bytes more, Bytes memory) {
 }
 
 Factors::Shortage Factors::shortage_with(Bytes more, Bytes memory) {
-  const Bytes own = memory_at_rest() + more, all = own + others_bytes;
+  const Bytes own = memory_at_rest() + more, all = own + others_bytes + peers_bytes();
   // Gathered rows do not grow, so they need no margin.
   const Bytes most = gathering.empty() ? Bytes(kMostMemory * double(memory)) : memory;
   // The process takes more than is counted here, by up to as much again. Small factors are not to blame.

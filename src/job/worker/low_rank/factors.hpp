@@ -76,8 +76,11 @@ struct Factors final : HeldFactors {
   Index n = 0;               // of their matrix, which a job that borrows them may have appended to
   Bytes expected_bytes = 0;  // at the most, while the strips are gathered
   bool solved = false;       // with these factors, of which only the slabs remain
-  // Of its worker: drops some ended job's factors, if there are any; and whether other jobs are running.
+  // Of its worker: drops something that no running job needs, if there is any; and whether other jobs are
+  // running.
   std::function<bool()> drop_a_cache = [] { return false; }, has_neighbours = [] { return false; };
+  // What the other low-rank jobs hold now. They are not among `others_bytes`, since they grow and shrink.
+  std::function<Bytes()> peers_bytes = [] { return Bytes(0); };
   // While the store catches up, no round of a strip and no skeleton task begins.
   bool is_held_back = false;
   Signal let_go;

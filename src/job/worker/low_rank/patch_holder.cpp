@@ -1,6 +1,7 @@
 #include "job/worker/low_rank/patch_holder.hpp"
 
 #include "core/probe.hpp"
+#include "job/passes/broadcast.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 
 namespace farsolve::job::low_rank {
@@ -121,10 +122,23 @@ std::vector<Buffer> PatchHolder::multiply(const Patch& patch, bool adjoint, cons
   return products;
 }
 
-// The first request of a batch does its work.
 Buffer PatchHolder::multiply(const wire::MultiplyPatch& request) {
+  const wire::Slice& slice = request.slice();
   validate(is_below(request.columns() - 1, kMostFineColumns), "a product has a few columns");
+  validate(is_below(slice.caller(), peers_.size()) && is_below(slice.lane(), kMostLanes),
+           "a slice is a peer's");
   const std::shared_ptr<const Patch> patch = find(request);
+  std::shared_ptr<Latest>& kept = latest_[{slice.caller(), slice.lane(), request.patch()}];
+  if (!kept || kept->product != slice.product()) kept = std::make_shared<Latest>(slice.product());
+  const std::shared_ptr<Latest> latest = kept;
+  const auto turn = latest->turn.acquire();
+  if (!latest->result) latest->result = multiply_in_batch(patch, request);
+  return *latest->result;
+}
+
+// The first request of a batch does its work.
+Buffer PatchHolder::multiply_in_batch(const std::shared_ptr<const Patch>& patch,
+                                      const wire::MultiplyPatch& request) {
   const double tolerance = factors_.fine.layout->tolerance;
   const Buffer x = fetch_slice(request);
   const std::pair key(patch.get(), request.adjoint());

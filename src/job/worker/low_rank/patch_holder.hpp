@@ -27,6 +27,14 @@ class PatchHolder {
     std::optional<Result<std::vector<Buffer>>> products;
   };
 
+  // A caller's latest product with a patch, which a second adder may ask for too.
+  struct Latest {
+    std::uint64_t product;
+    Semaphore turn{1};
+    std::optional<Buffer> result = {};
+  };
+
+  Buffer multiply_in_batch(const std::shared_ptr<const Patch>& patch, const wire::MultiplyPatch& request);
   std::shared_ptr<const Patch> find(const wire::MultiplyPatch& request);
   Buffer fetch_slice(const wire::MultiplyPatch& request);
   template <numeric::Entry E>
@@ -38,6 +46,7 @@ class PatchHolder {
   std::set<Index> begun_, ended_;                                               // the patches' filling
   std::map<std::pair<const Patch*, bool>, std::weak_ptr<Batch>> open_batches_;  // by patch and adjoint
   std::map<Index, std::pair<WorkerId, Instant>> last_passes_;  // by patch: for whom, and when it began
+  std::map<std::tuple<WorkerId, Index, Index>, std::shared_ptr<Latest>> latest_;  // by caller, lane and patch
   Semaphore multiplying_{services_.directory.self().threads};
   Signal changed_;
 };

@@ -13,6 +13,8 @@ constexpr Seconds kTimeToArrive{1};
 // With a holder that answers pings: so many times what half of the terms took in the last sum.
 constexpr double kLateFactor = 2;
 constexpr Seconds kFirstWait{0.5};
+// So few leave the holders idle most of the time, so two holders of a patch are asked at once.
+constexpr std::size_t kFewCallers = 2;
 
 }  // namespace
 
@@ -62,7 +64,13 @@ Buffer ProductRelay::ask(const wire::SumPatches::Term& term, Seconds longest) {
     const Buffer product = peers_.call<wire::Done>(holder, request)->payload;
     return answered_[key] = holder, product;
   };
-  const auto ready = peers_.ask_any(holders, {patience_for(request.columns()).quiet, longest}, ask_one);
+  std::vector<Candidate> candidates;
+  for (const WorkerId holder : holders) {
+    const bool is_eager = candidates.size() == 1 && callers_.size() <= kFewCallers;
+    candidates.push_back(
+        {holder, is_eager ? kAtOnce : Patience{patience_for(request.columns()).quiet, longest}});
+  }
+  const auto ready = peers_.ask_any(candidates, ask_one);
   if (ready) return ready.value();
   request.set_wait(true);
   return peers_.ask_any(holders, {Seconds(0)}, ask_one).value();
@@ -74,6 +82,10 @@ Buffer ProductRelay::sum(const Tiling& tiling, Dtype dtype, const wire::SumPatch
                is_below(request.columns() - 1, kMostFineColumns) &&
                is_below(request.terms_size() - 1, tiling.blocks()),
            "a sum has some of the matrix's blocks, and a few columns");
+  const wire::Slice& slice = request.terms(0).request().slice();
+  validate(is_below(slice.caller(), peers_.size()) && is_below(slice.lane(), kMostLanes),
+           "a slice is a peer's");
+  callers_.emplace(slice.caller(), slice.lane());
   std::vector<Buffer> terms(request.terms_size());
   const Seconds longest = usual_ ? kLateFactor * *usual_ + patience_for(request.columns()).quiet : kFirstWait;
   const Instant began = now();

@@ -28,6 +28,7 @@ class ProductRelay {
   Peers& peers_;
   std::map<std::pair<WorkerId, Index>, std::deque<Product>> products_;  // by caller and lane
   std::map<std::pair<WorkerId, Index>, WorkerId> answered_;             // by caller and patch
+  std::set<std::pair<WorkerId, Index>> callers_;                        // of sums, with their lanes
   std::optional<Seconds> usual_;
   Signal kept_;
 };

@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "job/protocol/decoding_time.hpp"
+#include "job/protocol/lateness.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 
 namespace farsolve::job::low_rank {
@@ -21,12 +22,10 @@ constexpr double kBytesPerSecondOfPatience = 800e6;
 constexpr Seconds kMostPatience{2.5};
 // A twin makes a coded strip's runs from its factors, in well under a pause.
 constexpr Seconds kPatienceIfCoded{0.3};
-// All its readers are asked at once. So once only one call in so many is open, those are late after so many
-// times as long, and a little more. One busy machine would otherwise hold up every block that it has rows of.
+// All its readers are asked at once, and one busy machine would hold up every block that it has rows of.
 // Among fewer workers, each reads many strips in turn, and a twin has no time to spare.
-constexpr Index kCallsPerLateOne = 4, kFewestToShareReading = 32;
-constexpr double kLateFactorIfCoded = 1.3;
-constexpr Seconds kLateMarginIfCoded{0.5};
+constexpr Lateness::Rule kLateIfCoded[]{{4, 1.3, Seconds(0.5)}};
+constexpr Index kFewestToShareReading = 32;
 
 bool may_pass(const Error& failure) {
   return failure.code == Code::unavailable || failure.code == Code::fenced;
@@ -44,7 +43,10 @@ class Fetching {
                                                         kBytesPerSecondOfPatience),
                                                 kQuiet, kMostPatience)),
         slack_(2 * patience_ + 4 * time_to_decode(shape, shape.n / peers.size() + shape.rows.largest())),
-        most_calls_(shape.is_coded() ? calls - std::max<Index>(1, calls / kCallsPerLateOne) : 0) {}
+        lateness_(
+            std::max(calls, kLateIfCoded[0].calls_per_open),
+            shape.is_coded() && peers.size() >= kFewestToShareReading ? kLateIfCoded : Lateness::Rules()),
+        open_(calls) {}
 
   struct Part {
     const wire::PlacedParts::Part* placed;
@@ -60,8 +62,7 @@ class Fetching {
     const Instant began = now();
     const auto is_late = [&] {
       const bool is_slow = answers_ > 0 && now() - began > kLateFactor * waited_ / answers_ + slack_;
-      return has_copies &&
-             (is_slow || (late_at_ && now() > *late_at_) || peers_.silence(reader) >= patience_);
+      return has_copies && (is_slow || lateness_.is_due() || peers_.silence(reader) >= patience_);
     };
     Signal changed;
     const auto ask_reader = [&] {
@@ -82,8 +83,7 @@ class Fetching {
       status.value();
     };
     race({ask_reader, ask_others}).value();
-    if (++ended_ == most_calls_ && peers_.size() >= kFewestToShareReading)
-      late_at_ = began + kLateFactorIfCoded * (now() - began) + kLateMarginIfCoded;
+    lateness_.note_open(--open_);
   }
 
  private:
@@ -138,9 +138,8 @@ class Fetching {
   const Seconds patience_;
   const Seconds
       slack_;  // a reader of a coded matrix waits for other compressors, and decodes its other parts
-  const Index most_calls_;
-  std::optional<Instant> late_at_;
-  Index answers_ = 0, ended_ = 0;
+  Lateness lateness_;
+  Index open_, answers_ = 0;
   Seconds waited_{};
 };
 

@@ -31,10 +31,11 @@ Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
 
 }  // namespace
 
-RunReader::RunReader(const matrix::Rows& rows, Index threads, Bytes memory)
+RunReader::RunReader(const matrix::Rows& rows, Index threads, Bytes memory, SpareMemory* budget)
     : rows_(rows),
       threads_(threads),
       memory_(memory),
+      budget_(budget),
       reading_(threads + 1),
       reading_only_copies_(threads + 1) {
   for (const matrix::Part& part : rows.parts()) unread_.insert(part.index);
@@ -47,7 +48,7 @@ void RunReader::drop_kept() {
 
 Buffer RunReader::read_coded(const Analysis& analysis, const Accuracy& accuracy,
                              const wire::ReadRuns& request) {
-  if (!coded_) coded_.emplace(rows_, analysis, accuracy, threads_, memory_);
+  if (!coded_) coded_.emplace(rows_, analysis, accuracy, threads_, memory_, budget_);
   const Order order = order_in(request, analysis.tiling);
   std::vector<std::vector<WantedRow>> rows(request.parts_size());
   for_each_index(request.parts_size(), request.parts_size(), [&](Index i) {

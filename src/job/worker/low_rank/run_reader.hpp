@@ -14,7 +14,7 @@ namespace farsolve::job::low_rank {
 class RunReader {
  public:
   // `rows` must outlive it.
-  RunReader(const matrix::Rows& rows, Index threads, Bytes memory);
+  RunReader(const matrix::Rows& rows, Index threads, Bytes memory, SpareMemory* budget = nullptr);
 
   // The analysis must be the same in every call, and outlive the reader. Throws Failure.
   Buffer read(const Analysis& analysis, const Accuracy& accuracy, const wire::ReadRuns& request);
@@ -39,6 +39,7 @@ class RunReader {
   const matrix::Rows& rows_;
   const Index threads_;
   const Bytes memory_;
+  SpareMemory* const budget_;
   std::set<Index> unread_;  // of this worker's own parts
   std::optional<RowPacker> packer_;
   std::vector<Index> position_of_;

@@ -57,6 +57,9 @@ wire::PollReply EpochSession::poll(const wire::Poll& request) {
   if (!reported) log_.write(spdlog::level::err, "The epoch cannot go on here: " + reported.error().message);
   wire::PollReply& poll_reply = reported.value();
   poll_reply.set_wan_bytes(peers_.wan_bytes());
+  // The coordinator has acted on these, and they must not count against a worker that it takes back.
+  std::erase_if(troubles_,
+                [this](const auto& entry) { return peers_.is_lost(self()) || peers_.is_lost(entry.first); });
   for (auto& [peer, trouble] : troubles_) {
     if (is_unreachable(peer, trouble)) poll_reply.add_unreachable(peer);
   }
@@ -66,7 +69,7 @@ wire::PollReply EpochSession::poll(const wire::Poll& request) {
 // Connections to a live peer may time out now and then. But a path may also carry nothing but pings.
 bool EpochSession::is_unreachable(WorkerId peer, Trouble& trouble) {
   if (trouble.last - trouble.first <= kTroubleToComplain) return trouble.pinged.reset(), false;
-  if (trouble.pardons == kMostPardons || peers_.is_lost(peer)) return true;
+  if (trouble.pardons == kMostPardons) return true;
   if (!trouble.pinged) trouble.pinged = now(), peers_.probe(peer, {});
   if (now() - *trouble.pinged < kTimeForPing) return false;
   if (peers_.silence(peer) > Seconds(0)) return true;

@@ -20,10 +20,10 @@ Sampled judge_sample(RowBlock<E> rows) {
 
 // `sample` judges about so many consecutive rows, at a place between 0 and 1.
 inline std::optional<double> sample_tolerance(
-    Index n, const std::function<Sampled(Index count, double place)>& sample) {
-  // From this order on a whole sample takes seconds to fetch, and the ladder finds any noise soon enough.
+    Index numbers_in_row, const std::function<Sampled(Index count, double place)>& sample) {
+  // From this length on a whole sample takes seconds to fetch, and the ladder finds any noise soon enough.
   constexpr Index kGlanceFrom = 64'000;
-  if (n >= kGlanceFrom) {
+  if (numbers_in_row >= kGlanceFrom) {
     if (const Sampled glance = sample(kGlanceRows, 0.5); glance.tolerance) return glance.tolerance;
   }
   for (const double place : {0.5, 0.1, 0.9}) {

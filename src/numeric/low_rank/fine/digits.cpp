@@ -13,12 +13,18 @@ namespace {
 
 // The header is the upper half of the scale, whose last three bits give way to the width.
 constexpr std::uint32_t kWidthBits = 7, kRaw = 7;
+// That of a tight run has the sign, and its last five bits count each number's.
+constexpr std::uint32_t kTight = 1U << 31, kMostBits = 31;
 // The squares of numbers between these are in range.
 constexpr double kLeast = 0x1p-480, kMost = 0x1p480;
 
-Bytes bytes_of(std::uint32_t width) { return width == kRaw ? sizeof(double) : width; }
+Bytes size_of(Index numbers, std::uint32_t header) {
+  if (header & kTight) return ceil_div(numbers * Index(header & kMostBits), 8);
+  return numbers * Bytes((header & kWidthBits) == kRaw ? sizeof(double) : header & kWidthBits);
+}
 double scale_in(std::uint32_t header) {
-  return std::bit_cast<double>(std::uint64_t(header & ~kWidthBits) << 32);
+  return std::bit_cast<double>(std::uint64_t(header & ~(header & kTight ? kTight | kMostBits : kWidthBits))
+                               << 32);
 }
 double largest_integer(std::uint32_t width) { return double((Index(1) << (8 * width - 1)) - 1); }
 
@@ -85,8 +91,35 @@ void with_planes(std::uint32_t width, const auto& use) {
   if (width == 6) use(Planes<std::int32_t, std::uint16_t>());
 }
 
+void write_bits(std::span<const double> numbers, double factor, int bits, std::byte* to) {
+  const std::uint64_t mask = (std::uint64_t(1) << bits) - 1;
+  std::uint64_t waiting = 0;
+  int count = 0;
+  for (const double number : numbers) {
+    waiting |= (std::bit_cast<std::uint64_t>(number * factor + 0x1.8p52) & mask) << count;
+    count += bits;
+    // The run's largest size leaves room for this.
+    store(to, 0, waiting);
+    to += count >> 3, waiting >>= count & ~7, count &= 7;
+  }
+}
+
+void read_bits(const std::byte* from, double scale, int bits, std::span<double> numbers) {
+  const Index count = std::ssize(numbers), size = ceil_div(count * bits, 8);
+  const auto number_in = [=](std::uint64_t word, Index at) {
+    return double(std::int64_t(word << (64 - bits - (at & 7))) >> (64 - bits)) * scale;
+  };
+  Index i = 0, at = 0;
+  for (; i < count && (at >> 3) + 8 <= size; ++i, at += bits)
+    numbers[i] = number_in(load<std::uint64_t>(from + (at >> 3), 0), at);
+  std::uint64_t last = 0;
+  const Index first = std::max<Index>(0, size - 8);
+  std::memcpy(&last, from + first, size - first);
+  for (; i < count; ++i, at += bits) numbers[i] = number_in(last >> (8 * ((at >> 3) - first)), at);
+}
+
 // Rounding to multiples of a step errs by step/√12.
-std::uint32_t header_for(std::span<const double> numbers, Allowance allowance) {
+std::uint32_t header_for(std::span<const double> numbers, Allowance allowance, bool may_be_tight) {
   const double largest = largest_of(numbers);
   if (largest == 0) return 0;
   if (!(largest < kMost)) return kRaw;
@@ -96,11 +129,29 @@ std::uint32_t header_for(std::span<const double> numbers, Allowance allowance) {
   const bool may_be_relative = allowance.relative * largest * root > allowance.absolute;
   const double relative = may_be_relative ? allowance.relative * std::sqrt(sum_of_squares(numbers)) : 0;
   const double step = std::max(allowance.absolute, relative) * std::sqrt(12.0) / root;
+  const auto scale_for = [largest](double integer) {
+    return std::uint32_t(std::bit_cast<std::uint64_t>(largest / integer) >> 32);
+  };
+  if (may_be_tight && largest < step * double(1 << (kMostBits - 2))) {
+    const std::uint32_t bits = 1 + std::bit_width(std::uint32_t(largest / step) + 1);
+    return kTight | ((scale_for(double((1U << (bits - 1)) - 1)) | kMostBits) + 1 + bits);  // rounded up
+  }
   std::uint32_t width = 1;
   while (width < kRaw && largest > step * largest_integer(width)) ++width;
   if (width == kRaw) return kRaw;
-  const auto scale = std::uint32_t(std::bit_cast<std::uint64_t>(largest / largest_integer(width)) >> 32);
-  return (scale | kWidthBits) + 1 + width;  // rounded up
+  return (scale_for(largest_integer(width)) | kWidthBits) + 1 + width;  // likewise
+}
+
+std::byte* write_run(std::span<const double> numbers, std::uint32_t header, std::byte* to) {
+  store(to, 0, header);
+  to += kHeaderSize;
+  if (header & kTight) {
+    write_bits(numbers, 1 / scale_in(header), int(header & kMostBits), to);
+  } else {
+    if ((header & kWidthBits) == kRaw) std::memcpy(to, numbers.data(), numbers.size_bytes());
+    with_planes(header & kWidthBits, [&](auto planes) { planes.write(numbers, 1 / scale_in(header), to); });
+  }
+  return to + size_of(std::ssize(numbers), header);
 }
 
 }  // namespace
@@ -118,26 +169,31 @@ FARSOLVE_VECTORIZED double sum_of_squares(std::span<const double> numbers) {
 }
 
 std::byte* write(std::span<const double> numbers, Allowance allowance, std::byte* to) {
-  const std::uint32_t header = header_for(numbers, allowance), width = header & kWidthBits;
-  store(to, 0, header);
-  to += kHeaderSize;
-  if (width == kRaw) std::memcpy(to, numbers.data(), numbers.size_bytes());
-  with_planes(width, [&](auto planes) { planes.write(numbers, 1 / scale_in(header), to); });
-  return to + std::ssize(numbers) * bytes_of(width);
+  return write_run(numbers, header_for(numbers, allowance, false), to);
+}
+
+std::byte* write_tightly(std::span<const double> numbers, Allowance allowance, std::byte* to) {
+  return write_run(numbers, header_for(numbers, allowance, true), to);
 }
 
 const std::byte* read(const std::byte* from, std::span<double> numbers) {
   const auto header = load<std::uint32_t>(from, 0), width = header & kWidthBits;
   from += kHeaderSize;
-  if (width == 0) std::ranges::fill(numbers, 0);
-  if (width == kRaw && !numbers.empty()) std::memcpy(numbers.data(), from, numbers.size_bytes());
-  with_planes(width, [&](auto planes) { planes.read(from, scale_in(header), numbers); });
-  return from + std::ssize(numbers) * bytes_of(width);
+  if (header & kTight) {
+    read_bits(from, scale_in(header), int(header & kMostBits), numbers);
+  } else {
+    if (width == 0) std::ranges::fill(numbers, 0);
+    if (width == kRaw && !numbers.empty()) std::memcpy(numbers.data(), from, numbers.size_bytes());
+    with_planes(width, [&](auto planes) { planes.read(from, scale_in(header), numbers); });
+  }
+  return from + size_of(std::ssize(numbers), header);
 }
 
 const std::byte* skip(const std::byte* from, Index numbers, const std::byte* end) {
   validate(kHeaderSize <= end - from, "a run has its header");
-  const Bytes size = kHeaderSize + numbers * bytes_of(load<std::uint32_t>(from, 0) & kWidthBits);
+  const auto header = load<std::uint32_t>(from, 0);
+  validate(!(header & kTight) || (header & kMostBits) > 0, "a tight run's numbers have bits");
+  const Bytes size = kHeaderSize + size_of(numbers, header);
   validate(size <= end - from, "a run has all its numbers");
   return from + size;
 }

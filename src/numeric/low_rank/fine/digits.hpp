@@ -18,8 +18,10 @@ struct Allowance {
 inline constexpr Bytes kHeaderSize = 4;
 inline Bytes largest_size(Index numbers) { return kHeaderSize + numbers * Bytes(sizeof(double)); }
 
-// Both return the end of the run.
+// These return the end of the run.
 std::byte* write(std::span<const double> numbers, Allowance allowance, std::byte* to);
+// In as few bits. Such a run is slower to read, and must not be stored: format 4 does not know it.
+std::byte* write_tightly(std::span<const double> numbers, Allowance allowance, std::byte* to);
 const std::byte* read(const std::byte* from, std::span<double> numbers);
 
 // The end of a run of so many numbers. Throws Failure if that lies past `end`.

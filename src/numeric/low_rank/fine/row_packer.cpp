@@ -61,16 +61,16 @@ digits::Allowance RunWriter::allowance_for(double tolerance, Index samples) cons
 }
 
 void RunWriter::write_sketch(std::span<const double> samples) {
-  end_ = digits::write(samples, allowance_for(order_.tolerance, order_.samples), end_);
+  end_ = digits::write_tightly(samples, allowance_for(order_.tolerance, order_.samples), end_);
 }
 
 void RunWriter::write_entries(Index tile, std::span<const double> numbers) {
   const double tolerance = tile == strip_ ? std::min(order_.tolerance, kMostDiagonalError) : order_.tolerance;
-  end_ = digits::write(numbers, allowance_for(tolerance, 1), end_);
+  end_ = digits::write_tightly(numbers, allowance_for(tolerance, 1), end_);
 }
 
 RowPacker::Prepared::Prepared(Order given) : order(std::move(given)) {
-  if (order.samples > 0) sketcher.emplace(order.samples);
+  if (order.samples > 0) sketcher.emplace(order.samples, !order.is_first());
 }
 
 RowPacker::RowPacker(const Analysis& analysis, Index reals_per_entry)

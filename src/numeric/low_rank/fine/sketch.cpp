@@ -15,7 +15,7 @@ static_assert(kLanes * sizeof(double) == 2 * sizeof(Lanes));
 using Slots = std::array<std::uint16_t, kBands>;
 
 struct Draws {
-  std::array<Slots, kWidestTile> slots;
+  std::array<Slots, kWidestTile> slots, further_slots;
   std::array<std::array<double, kProbes>, kWidestTile> probes;
 };
 
@@ -27,6 +27,9 @@ const Draws& draws() {
       for (std::uint16_t& draw : made.slots[p]) draw = std::uint16_t(random());
       for (double& weight : made.probes[p])
         weight = std::sqrt(3.0) * 0x1p-63 * double(std::int64_t(random()));
+    }
+    for (Slots& slots : made.further_slots) {
+      for (std::uint16_t& draw : slots) draw = std::uint16_t(random());
     }
     return made;
   }();
@@ -102,12 +105,12 @@ FARSOLVE_VECTORIZED void take_samples(View<double> sums, double factor, View<dou
 
 }  // namespace
 
-Sketcher::Sketcher(Index samples) : samples_(samples), slots_(kWidestTile) {
+Sketcher::Sketcher(Index samples, bool is_further) : samples_(samples), slots_(kWidestTile) {
   require(samples > 0 && is_sketch_width(samples), "a sketch has whole bands");
   const Index band = (samples - kProbes) / kBands;
-  const Draws& all = draws();
+  const auto& drawn = is_further ? draws().further_slots : draws().slots;
   for (Index p = 0; p < kWidestTile; ++p) {
-    for (Index k = 0; k < kBands; ++k) slots_[p][k] = 2 * k * band + (all.slots[p][k] * 2 * band >> 16);
+    for (Index k = 0; k < kBands; ++k) slots_[p][k] = 2 * k * band + (drawn[p][k] * 2 * band >> 16);
   }
 }
 

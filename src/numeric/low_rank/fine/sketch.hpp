@@ -24,8 +24,9 @@ class Sketcher {
  public:
   static constexpr Index kLanes = 8, kBands = 4;
 
-  // `samples` is a multiple of kBands, and includes the probes.
-  explicit Sketcher(Index samples);
+  // `samples` is a multiple of kBands, and includes the probes. A *further* sketch has the same probes, and
+  // bands that are independent of a first one's, so the two may be joined.
+  explicit Sketcher(Index samples, bool is_further = false);
 
   Index samples() const { return samples_; }
 

@@ -1,5 +1,7 @@
 #include "numeric/low_rank/fine/strip.hpp"
 
+#include <map>
+
 #include "numeric/low_rank/fine/digits.hpp"
 
 namespace farsolve::numeric::low_rank {
@@ -13,7 +15,10 @@ constexpr double kMostAddedShareForLastDigit = 0.6;
 // Wider sketches are worth a round if they are well under their tiles' width, and most tiles need them, or a
 // good share beside the few near ones that any strip has.
 constexpr double kMostTiles = 0.7, kGoodShare = 0.25, kNearTiles = 12;
-constexpr Index kWidthPerSample = 3, kAddedSamples = 16;
+constexpr Index kWidthPerSample = 3, kAddedSamples = 16, kTermsPerSpareSample = 6;
+// So they are if they save so many numbers, and such a share of the strip's, which its readers may have to go
+// through again (journal/4340).
+constexpr double kLeastSavedReals = 4e6, kLeastSavedShare = 0.03;
 // The tolerance 0 leaves tiles as exact as FP32 can have them.
 constexpr double kSinglePrecision = 1e-8;
 
@@ -22,6 +27,11 @@ Order order_for(Index samples, const Accuracy& finest) {
   constexpr double kDoublePrecision = 0x1p-53;
   if (finest.is_fp64()) return {samples, {}, kDoublePrecision, finest.allowed_error(0) / kDoublePrecision};
   return {samples, {}, finest.tolerance > 0 ? finest.tolerance : kSinglePrecision, finest.least_norm};
+}
+
+Accuracy of_terms(Accuracy rough) {
+  rough.tolerance *= kTermsShare;
+  return rough;
 }
 
 template <class E>
@@ -38,7 +48,7 @@ double least_error_of_runs(const Tiling& tiling, const Accuracy& accuracy) {
     return RunWriter::least_error(order_for(0, one), height);
   };
   const Accuracy fine = TileKeeper<double>(tiling.blocks(), accuracy).fine();
-  return std::min(error_in(accuracy_beside_any(tiling.blocks(), accuracy)),
+  return std::min(error_in(of_terms(accuracy_beside_any(tiling.blocks(), accuracy))),
                   fine.tolerance > 0 ? error_in(fine) : kInfinity);
 }
 
@@ -54,8 +64,9 @@ StripCompressor<E>::StripCompressor(const Analysis& analysis, Index strip, Accur
       own_tiles_(height_),
       tiles_(tiling_.blocks()) {
   // How faint a tile may matter depends on the diagonal tile, which has not come yet.
-  const Accuracy finest =
-      keeper_.fine().tolerance > 0 ? keeper_.fine() : accuracy_beside_any(tiling_.blocks(), accuracy);
+  const Accuracy finest = keeper_.fine().tolerance > 0
+                              ? keeper_.fine()
+                              : of_terms(accuracy_beside_any(tiling_.blocks(), accuracy));
   order_ = order_for(accuracy.samples, finest);
   for (Index column = 0; round_ == Round::rows && column < tiling_.blocks(); ++column)
     order_.whole.push_back(column);
@@ -80,7 +91,9 @@ template <Entry E>
 Bytes StripCompressor<E>::memory() const {
   Index terms = order_.samples * tiling_.blocks() / 2;
   for (const TileState& tile : tiles_) terms += tile.interpolation.rank();
-  return fetched_bytes() + terms * height_ * Bytes(sizeof(E));
+  Bytes kept = 0;
+  for (const Buffer& row : first_rows_) kept += row.size();
+  return kept + fetched_bytes() + terms * height_ * Bytes(sizeof(E));
 }
 
 template <Entry E>
@@ -140,11 +153,17 @@ template <Entry E>
 void StripCompressor<E>::read_sketch(Index column) {
   constexpr Index kRowsAtOnce = 16;
   TileState& tile = tiles_[column];
-  const Matrix<E> padded = Sketcher::padded<E>(height_, order_.samples), rows(order_.samples, kRowsAtOnce);
+  // Further samples take the place of the first ones' probes, and end with those.
+  const Index before = std::max<Index>(0, first_samples_ - kProbes), samples = before + order_.samples;
+  const Matrix<E> padded = Sketcher::padded<E>(height_, samples), rows(samples, kRowsAtOnce);
   const View<E> sketch = padded.row_range(0, height_);
   for (Index top = 0; top < height_; top += kRowsAtOnce) {
     const Index count = std::min(kRowsAtOnce, height_ - top);
-    for (Index i = 0; i < count; ++i) digits::read(tile.sketch_runs[top + i], numbers_of<E>(rows, i));
+    for (Index i = 0; i < count; ++i) {
+      if (before > 0)
+        digits::read(tile.first_sketch_runs[top + i], numbers_of<E>(rows.row_range(0, first_samples_), i));
+      digits::read(tile.sketch_runs[top + i], numbers_of<E>(rows.row_range(before, samples), i));
+    }
     transpose<E>(rows.col_range(0, count), sketch.row_range(top, top + count));
   }
   untying_.apply<E>(Op::plain, first_, sketch);
@@ -193,27 +212,51 @@ void StripCompressor<E>::choose_digits() {
 
 template <Entry E>
 bool StripCompressor<E>::want_wider_sketches() {
-  const Index samples = 2 * order_.samples + kAddedSamples;
-  if (!order_.is_first() || kWidthPerSample * samples > height_) return false;
-  std::vector<Index> open;
+  const Index least = 2 * order_.samples + kAddedSamples;
+  if (!order_.is_first() || kWidthPerSample * least > height_) return false;
+  std::map<Index, Index> open;  // the foreseen ranks, by tile
   for (Index column = 0; column < tiling_.blocks(); ++column) {
     const Interpolation<E>& interpolation = tiles_[column].interpolation;
-    if (!interpolation.rank_for(keeper_.allowed_error(interpolation.norm())) &&
-        kWidthPerSample * samples <= tiling_.width(column))
-      open.push_back(column);
+    const double allowed = keeper_.allowed_error(interpolation.norm());
+    if (!interpolation.rank_for(allowed) && kWidthPerSample * least <= tiling_.width(column))
+      open[column] = interpolation.foreseen_rank_for(allowed);
   }
   const auto tiles = double(tiling_.blocks());
-  if (double(open.size()) <= std::min(kMostTiles * tiles, kNearTiles + kGoodShare * tiles)) return false;
-  order_.samples = samples;
-  order_.sketched = std::move(open);
+  const bool are_many = double(open.size()) > std::min(kMostTiles * tiles, kNearTiles + kGoodShare * tiles);
+  // The singular values of a wave's tile may stay level for as long as a narrow sketch can see.
+  const auto is_widened = [&](Index rank, Index samples) { return are_many || rank <= samples; };
+  const auto saved_by = [&](Index samples) {  // of the entries of whole tiles
+    Index entries = 0;
+    for (const auto& [column, rank] : open) {
+      if (is_widened(rank, samples)) entries -= (samples - order_.samples) * height_;
+      if (rank + rank / kTermsPerSpareSample + kProbes <= samples)
+        entries += (height_ - rank) * tiling_.width(column);
+    }
+    return entries;
+  };
+  Index samples = least;
+  for (Index wider = least; kWidthPerSample * wider <= height_; wider += kAddedSamples) {
+    if (saved_by(wider) > saved_by(samples)) samples = wider;
+  }
+  const double worth =
+      std::max(kLeastSavedReals / kRealsIn<E>, kLeastSavedShare * double(height_ * tiling_.n()));
+  if (!are_many && double(saved_by(samples)) < worth) return false;
+
+  for (const auto& [column, rank] : open) {
+    if (!is_widened(rank, samples)) continue;
+    order_.sketched.push_back(column);
+    tiles_[column].first_sketch_runs = std::move(tiles_[column].sketch_runs);
+  }
+  first_rows_ = std::move(rows_);
+  first_samples_ = std::exchange(order_.samples, samples - order_.samples + kProbes);
+  has_widened_many_ = are_many;
   return true;
 }
 
 template <Entry E>
 void StripCompressor<E>::want_rows() {
-  const bool has_seen_wider = !order_.is_first();
   if (!keeper_.rough().is_fp64()) choose_digits();  // in FP64, the digits are what the attempt is for
-  const Accuracy& finest = keeper_.fine().tolerance > 0 ? keeper_.fine() : keeper_.rough();
+  const Accuracy finest = keeper_.fine().tolerance > 0 ? keeper_.fine() : of_terms(keeper_.rough());
   order_ = order_for(0, finest);
   Index foreseen = height_ * height_;
   for (Index column = 0; column < tiling_.blocks(); ++column) {
@@ -239,14 +282,13 @@ void StripCompressor<E>::want_rows() {
       }
     }
   }
-  // The singular values of a wave's tile may stay level for as long as a narrow sketch can see.
-  if (has_seen_wider) foreseen_entries_ = foreseen;
+  if (has_widened_many_) foreseen_entries_ = foreseen;
 }
 
 template <Entry E>
 void StripCompressor<E>::end_round() {
-  rows_.clear();
   if (round_ == Round::sketches && want_wider_sketches()) return;
+  rows_.clear(), first_rows_.clear();
   if (round_ == Round::sketches) want_rows();
   round_ = round_ == Round::sketches ? Round::rows : Round::none;
 }

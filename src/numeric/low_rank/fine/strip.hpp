@@ -25,7 +25,7 @@ double least_error_of_runs(const Tiling& tiling, const Accuracy& accuracy);
 
 // Compresses a strip, in *rounds*. In each it says what it wants of the strip's rows, is given that, and
 // works on every tile. The first round brings the tiles' sketches, which show a skeleton of rows that spans
-// each. If that was too narrow for many tiles, another brings wider sketches of those. The last brings the
+// each. If that was too narrow for enough tiles, another brings further samples of those. The last brings the
 // skeletons' rows, and all rows of a tile whose rank is still too high. Without samples there is only that
 // one, with all of every tile. The result depends on nothing but the entries and the arguments.
 template <Entry E>
@@ -65,6 +65,7 @@ class StripCompressor {
     bool from_skeleton = false;
     Index foreseen_rank = 0;
     std::vector<const std::byte*> sketch_runs, runs;  // by row, in this round
+    std::vector<const std::byte*> first_sketch_runs;  // while it is widened
   };
 
   bool want_wider_sketches();
@@ -81,7 +82,9 @@ class StripCompressor {
   Round round_;
   Order order_;
   std::vector<std::vector<Index>> own_tiles_;  // by row
-  std::vector<Buffer> rows_;
+  std::vector<Buffer> rows_, first_rows_;
+  Index first_samples_ = 0;  // if sketches are widened
+  bool has_widened_many_ = false;
   std::vector<TileState> tiles_;
   std::optional<Index> foreseen_entries_;
 };

@@ -6,8 +6,6 @@
 namespace farsolve::numeric::low_rank {
 namespace {
 
-// Of a rough tile's allowed error, for the terms that it is made from.
-constexpr double kTermsShare = 0.4;
 // Of a fine tile's allowed error.
 constexpr double kRoundingShare = 0.5;
 // Of a dense tile's entries. Terms have half of the bytes, and the same arithmetic.

@@ -6,6 +6,9 @@
 
 namespace farsolve::numeric::low_rank {
 
+// Of a rough tile's allowed error, for the terms that it is made from.
+inline constexpr double kTermsShare = 0.4;
+
 // A *strip* is one block of rows of the tiled matrix. It has a tile for each block column.
 struct Strip {
   std::vector<PackedTiles> rough;  // for the factors

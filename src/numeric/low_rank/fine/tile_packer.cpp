@@ -94,7 +94,7 @@ ColumnPlaces::ColumnPlaces(const Analysis& of, const std::function<Index(Index)>
 
 template <Entry E>
 TilePacker<E>::Sketches::Sketches(const ColumnPlaces& places, const Order& order, std::vector<Index> rows)
-    : sketcher(order.samples), members(std::move(rows)) {
+    : sketcher(order.samples, !order.is_first()), members(std::move(rows)) {
   for (Index tile = 0; tile < places.analysis.tiling.blocks(); ++tile)
     slots.push_back(order.sketches(tile) ? tiles++ : -1);
   sums = Matrix<E>::zeros(kTogether * order.samples, groups() * tiles);
@@ -199,6 +199,7 @@ void TilePacker<E>::add_terms(std::span<const Piece> pieces, const NearTile<E>& 
 template <Entry E>
 void TilePacker<E>::sketch_terms(const Sketches& sketches, std::span<const Index> columns,
                                  std::span<const Piece> pieces, const NearTile<E>& tile) const {
+  if (std::ranges::all_of(pieces, [&](const Piece& piece) { return sketches.slots[piece.tile] < 0; })) return;
   const Index samples = sketches.sketcher.samples(), layers = tile.v.rows / kTogether;
   const std::vector<WholeTie> ties = ties_among(columns);
   const Matrix<E> v = ties.empty() ? tile.v : Matrix<E>::copy_of(tile.v);

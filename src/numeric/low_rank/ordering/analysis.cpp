@@ -55,6 +55,16 @@ void Analysis::decode_order(Index n, const Buffer& bytes) {
   column_untying = Untying::decode(tiling, Buffer::copy_of(message.of_columns()));
 }
 
+double Analysis::largest_weight() const {
+  double largest = 1;
+  for (const Untying* each : {&untying, &column_untying}) {
+    for (const Tie& tie : each->ties) {
+      for (const Complex weight : tie.weights) largest = std::max(largest, modulus(weight));
+    }
+  }
+  return largest;
+}
+
 template <Entry E>
 std::optional<Ties<E>> Analysis::ties(bool lifted) const {
   const auto lifts = std::make_shared<const Lifts>(lifted ? lifted_rows(*this) : Lifts());
@@ -65,13 +75,8 @@ std::optional<Ties<E>> Analysis::ties(bool lifted) const {
   };
   const std::shared_ptr<const Mixer[]> mixers(
       new Mixer[2]{{Side(*this, true), untying}, {Side(*this, false), column_untying}});
-  double magnification = 1;
+  double magnification = largest_weight();
   for (const auto& [row, factor] : *lifts) magnification = std::max(magnification, factor);
-  for (const Untying* each : {&untying, &column_untying}) {
-    for (const Tie& tie : each->ties) {
-      for (const Complex weight : tie.weights) magnification = std::max(magnification, modulus(weight));
-    }
-  }
   const auto mix = [mixers, lifts](Op op, bool undo, View<E> residuals) {
     const auto& [side, forth, back] = mixers[op != Op::plain];
     (undo ? back : forth).template apply_scattered<E>(side.order, side.factors, residuals);

@@ -17,7 +17,8 @@ struct Analysis {
   Untying column_untying = {};  // Q
   // Large entries lie far from the diagonal, so many that the factors would fill in. It is not encoded.
   bool has_strays = false;
-  // Many rows have penalties that no tie removes, so only lifted rows in FP64 will serve. Nor is this.
+  // Many rows have penalties that no tie removes, or some ties are too tight, so only lifted rows in FP64
+  // will serve. Nor is this.
   bool has_chains = false;
 
   // The tiling and both untyings. Decoding throws Failure.
@@ -25,6 +26,7 @@ struct Analysis {
   void decode_order(Index n, const Buffer& bytes);
 
   bool has_ties() const { return !untying.ties.empty() || !column_untying.ties.empty(); }
+  double largest_weight() const;  // of the ties, or 1
   // For a RemoteSystem. This must outlive them. Rows that were `lifted` (lifting.hpp) count as tied.
   template <Entry E>
   std::optional<Ties<E>> ties(bool lifted = false) const;

@@ -14,6 +14,9 @@ constexpr Index kFewestSpikes = 3;
 constexpr double kSpike = 1e4;
 // Refinement makes up for so many such rows.
 constexpr Index kFewRows = 24;
+// The rounding of a tied row's residual, times the tie's weight, times the error of a copy of six digits, is
+// a floor under every other row's. From this weight on it is above full accuracy (journal/4401).
+constexpr double kTightestInSingles = 3e8;
 
 // Among one column in so many, a row's entry of this rank is an ordinary one, unless it has 60 penalties.
 constexpr Index kColumnsPerSample = 16, kOrdinaryRank = 8;
@@ -61,7 +64,7 @@ bool has_chains(const Analysis& analysis, const Neighbours& neighbours) {
              neighbours.size(row, kFewestSpikes - 1) >= kSpike * neighbours.size(row, kNeighbours - 1) &&
              analysis.untying.ties_between(position, position + 1).empty();
   }
-  return count > kFewRows;
+  return count > kFewRows || analysis.largest_weight() >= kTightestInSingles;
 }
 
 void lift(const Surveyor& surveyor, Analysis& analysis) {

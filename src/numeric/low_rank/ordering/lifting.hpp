@@ -8,7 +8,7 @@
 // penalty far above them. Only FP64 can hold both (journal/3830).
 namespace farsolve::numeric::low_rank {
 
-// Whether many rows have penalties that the analysis has not untied.
+// Whether many rows have penalties that the analysis has not untied, or a tie is too tight for FP32.
 bool has_chains(const Analysis& analysis, const Neighbours& neighbours);
 
 // Takes one pass. Changes only the rows' balancing, and drops the ties of lifted rows.

@@ -27,6 +27,9 @@ constexpr Index kFewColumns = 8;
 constexpr int kMostRescalings = 3, kMostLooks = 2;
 // Where less would do, no scale was wrong: the entries are all alike, as those of log r are.
 constexpr int kLeastRaise = 4;
+// A row is *drowned* if its matched entry is under this in the balanced matrix. A few do no harm.
+constexpr float kDrownedEntry = 1.0f / 8;
+constexpr Index kRowsPerHarmlessDrowned = 64;
 
 Scaling shifted(Scaling scaling, std::span<const Index> columns, int by) {
   for (const Index column : columns) scaling.col_exponents[column] += by;
@@ -46,11 +49,34 @@ struct Survey {
     misscaled = matching.without_strong_entry - std::ssize(dense);
   }
 
+  Index drowned_rows() const {
+    Index drowned = neighbours.n();
+    for (Index row = 0; row < neighbours.n(); ++row) {
+      for (Index k = 0; const Index column : neighbours.columns(row))
+        drowned -= neighbours.size(row, k++) >= kDrownedEntry && column == matching.column_of[row];
+    }
+    return drowned;
+  }
+
   Scaling balancing;
   Neighbours neighbours;
   Matching matching;
   Index misscaled;  // columns
 };
+
+// Sums suit rows that are equations at points. In the transpose of such a matrix, a row of many middling
+// entries shares its columns with rows of one large entry, and its sum drowns it (journal/4360).
+Survey better_survey(const Surveyor& surveyor, Scaling by_sums, const Scaling& by_largest,
+                     std::span<const Index> dense) {
+  Survey first(surveyor, std::move(by_sums), dense);
+  const Index drowned = first.drowned_rows();
+  if ((drowned - first.misscaled) * kRowsPerHarmlessDrowned <= first.neighbours.n()) return first;
+  Survey second(surveyor, by_largest, dense);
+  if (4 * second.drowned_rows() > drowned || second.misscaled > std::max(kFewColumns, first.misscaled))
+    return first;
+  probe("low_rank.balanced_by_largest_entries");
+  return second;
+}
 
 Scaling rescaled(Scaling scaling, const Rescaling& by) {
   for (std::size_t i = 0; i < by.rows.size(); ++i)
@@ -93,9 +119,8 @@ std::optional<Survey> mend(const Surveyor& surveyor, const Survey& first, std::s
 }
 
 // If more than a `few` columns have the wrong scale, and it finds better scales, they replace `scaling` too.
-Survey survey_and_mend(const Surveyor& surveyor, Scaling& scaling, Scaling balancing,
-                       std::span<const Index> dense, Index few) {
-  Survey survey(surveyor, std::move(balancing), dense);
+Survey mended_if_misscaled(const Surveyor& surveyor, Scaling& scaling, Survey survey,
+                           std::span<const Index> dense, Index few) {
   if (auto mended = survey.misscaled > few ? mend(surveyor, survey, dense, few) : std::nullopt) {
     survey = std::move(*mended);
     const ColumnSizes columns = surveyor.measure_columns(survey.balancing);
@@ -256,7 +281,8 @@ Analysis analyse(const Surveyor& surveyor, Scaling by_largest, const Equilibrati
   surveyor.compute([&] { balancing = by_sums.scaling(), dense = dense_columns(by_sums.column_norms()); });
   if (!is_worth_ordering(n, width))
     return {std::move(scaling), std::move(balancing), Tiling::natural(n, width)};
-  Survey survey = survey_and_mend(surveyor, scaling, std::move(balancing), dense, kFewColumns);
+  Survey survey = better_survey(surveyor, std::move(balancing), scaling, dense);
+  survey = mended_if_misscaled(surveyor, scaling, std::move(survey), dense, kFewColumns);
   return analysis_of(surveyor, std::move(scaling), std::move(survey), width);
 }
 
@@ -269,7 +295,7 @@ Analysis analyse(const Surveyor& surveyor, const TransposedScaling& scaling, Ind
 // Every block may have a few columns of the wrong scale, so none are let pass.
 Analysis analyse_one_block(const Surveyor& surveyor, Scaling balancing, std::span<const Index> dense) {
   Scaling scaling = balancing;
-  Survey survey = survey_and_mend(surveyor, scaling, std::move(balancing), dense, 0);
+  Survey survey = mended_if_misscaled(surveyor, scaling, {surveyor, std::move(balancing), dense}, dense, 0);
   const Matching& matching = survey.matching;
   Layout layout{matching.row_of, find_ties(survey.neighbours, matching), {{}}};
   for (Index column = 0; column < survey.neighbours.n(); ++column) {

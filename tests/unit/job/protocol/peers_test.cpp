@@ -66,6 +66,19 @@ TEST_F(AskingAny, PassesByABusyWorkerAfterTheLongestWait) {
   EXPECT_EQ(asked_, (std::array<Index, 4>{0, 1, 1, 0}));
 }
 
+TEST_F(AskingAny, AsksOneMoreOnceLikeCallsShowThatTheFirstIsLate) {
+  work_ = Seconds(30);
+  run([&](Peers& peers) {
+    for (const Index open : {6, 4}) {  // of ten
+      Lateness lateness(10, Lateness::kInCompany);
+      lateness.note_open(open);
+      asked_ = {};
+      peers.ask_any(kAll, {kPatience.quiet, kUntilDone, &lateness}, ask(peers)).value();
+      EXPECT_EQ(asked_, (std::array<Index, 4>{0, 1, open < 5, 0}));
+    }
+  });
+}
+
 TEST_F(AskingAny, PassesByAPausedWorkerOnceAndAsksItAgainWhenItIsBack) {
   run([&](Peers& peers) {
     nodes_[1]->pause();

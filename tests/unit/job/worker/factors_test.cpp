@@ -176,14 +176,15 @@ TEST(EngineWindow, ThePanelsOfTheFullSizeFitAfterTheLossOfASiteOrAMinority) {
 }
 
 TEST(FactorCache, ALoadCaseThatFailsLeavesTheTilesOfAJobThatIsSetAside) {
-  FactorCache cache;
+  SpareMemory spare(kGiB);
+  FactorCache cache(1, spare, [] { return std::set<FactorsId>(); });
   const auto run = [&](const std::string& job_id) {
     wire::Prepare plan;
     plan.set_job_id(job_id);
     plan.mutable_attempt()->set_factors(1);
     plan.mutable_attempt()->set_precision(pb::FP64);
     *plan.mutable_layout() = encode(lu::Layout(1, 1, 1, {0}));
-    cache.take(plan, {}, kGiB);
+    cache.take(plan, kGiB);
   };
   run("job");
   cache.set_aside(1);
@@ -210,15 +211,16 @@ TEST(FactorCache, EarlierFactorsMakeWayForTheSlabsOfSinglePrecision) {
     return plan;
   };
   const auto are_kept = [&](Bytes memory) {
-    FactorCache cache;
+    SpareMemory spare(memory);
+    FactorCache cache(1, spare, [] { return std::set<FactorsId>(); });
     {
-      const auto earlier = cache.take(plan_of(kSmall), {}, memory);
+      const auto earlier = cache.take(plan_of(kSmall), memory);
       earlier->shard.tiles[{}].elements = Buffer::allocate(kSmall * kSmall * 4);
       std::vector<Index> rows(kSmall);
       std::iota(rows.begin(), rows.end(), 0);
       earlier->shard.log.extend(rows);
     }
-    cache.take(plan_of(kLarge), {}, memory);
+    cache.take(plan_of(kLarge), memory);
     return cache.all().contains(kSmall);
   };
   const Bytes with_slabs = (kSmall * kSmall + 2 * kLarge * kLarge) * 4 + scheduler::working_memory(0);
@@ -239,11 +241,13 @@ class FullProcess : public testing::Test {
     wire::PrepareLowRank plan;
     plan.set_n(8), plan.add_worker_group(), plan.set_matrix(std::to_string(id));
     plan.mutable_attempt()->set_method(pb::LOW_RANK), plan.mutable_attempt()->set_factors(id);
-    return cache.take(plan, {}, kMemory);
+    return cache.take(plan, kMemory);
   }
 
   static inline const FactorCache* measured = nullptr;
-  FactorCache cache;
+  std::set<FactorsId> running;
+  SpareMemory spare{kMemory};
+  FactorCache cache{1, spare, [this] { return running; }};
   bool (*const measure)(Bytes) = std::exchange(process_outgrows,
                                                [](Bytes) { return measured->all().size() > 1; });
   world::World world;
@@ -259,18 +263,75 @@ TEST_F(FullProcess, DropsEndedJobsFactorsBeforeItBlamesARunningJob) {
   });
 }
 
+TEST_F(FullProcess, DropsTheOldestEndedFactorsForHeadroomOnlyWhileAJobRuns) {
+  process_outgrows = [](Bytes limit) { return limit < kMemory * 3 / 4 && measured->all().size() > 2; };
+  world.run([&] {
+    for (const FactorsId id : {2, 1, 3}) {
+      sleep_for(Seconds(1));
+      const auto ended = take(id);
+      ended->solved = true, ended->last_used = now(), ended->fine.filling = kMemory / 10;
+    }
+    EXPECT_FALSE(cache.leave_headroom(kMemory));
+    EXPECT_EQ(cache.all().size(), 3);
+    const auto factors = take(4);
+    EXPECT_TRUE(cache.leave_headroom(kMemory));
+    EXPECT_EQ(cache.all().size(), 2);
+    EXPECT_TRUE(cache.all().contains(3) && cache.all().contains(4));
+  });
+}
+
 TEST_F(FullProcess, DoesNotBlameAJobForTheFactorsOfANeighbourThatHasEnded) {
   world.run([&] {
     auto factors = take(1);
     sleep_for(Seconds(1));
     take(2)->solved = true;
-    cache.all().at(2)->last_used = now();
+    running = {1, 2};
     EXPECT_FALSE(factors->has_room(kMore, kMemory));
     EXPECT_EQ(factors->shortage, Shortage::crowded);
-    factors.reset();
-    factors = take(1);
+    running = {1};
     factors->shortage = Shortage::none;
     EXPECT_TRUE(factors->has_room(kMore, kMemory));
+  });
+}
+
+TEST_F(FullProcess, DropsTheLowRankTilesOfAJobThatWaitsOnlyAfterTheCaches) {
+  process_outgrows = [](Bytes) { return measured->all().size() > 2; };
+  world.run([&] {
+    take(1);
+    cache.set_aside(1);
+    take(2)->solved = true;
+    const auto factors = take(3);
+    EXPECT_TRUE(factors->has_room(kMore, kMemory));
+    EXPECT_TRUE(cache.all().contains(1));
+    running = {3, 4};
+    const auto neighbour = take(4);
+    EXPECT_TRUE(factors->has_room(kMore, kMemory));
+    EXPECT_FALSE(cache.all().contains(1));
+  });
+}
+
+TEST_F(FullProcess, TakesBackWhatAnyJobKeepsToSaveTimeBeforeItIsShort) {
+  static bool is_held;
+  is_held = true;
+  process_outgrows = [](Bytes) { return is_held; };
+  world.run([&] {
+    SpareMemory::Share tiles(&spare, kMemory, [] { is_held = false; });
+    ASSERT_TRUE(tiles.take(kMiB));
+    EXPECT_TRUE(take(1)->has_room(kMore, kMemory));
+    EXPECT_FALSE(is_held);
+  });
+}
+
+TEST_F(FullProcess, CountsWhatALowRankNeighbourHoldsNow) {
+  process_outgrows = [](Bytes) { return false; };
+  world.run([&] {
+    const auto neighbour = take(1);
+    neighbour->expected_bytes = kMemory;
+    const auto factors = take(2);
+    EXPECT_TRUE(factors->has_room(kMore, kMemory));
+    neighbour->fine.filling = kMemory / 2;
+    EXPECT_FALSE(factors->has_room(kMore, kMemory));
+    EXPECT_EQ(factors->shortage, Shortage::crowded);
   });
 }
 
@@ -280,7 +341,7 @@ TEST_F(FullProcess, HasTheTilesOfAJobThatIsSetAsideEvictedBeforeItBlamesARunning
     const lu::Layout layout(8, 8, 8, {0});
     plan.set_job_id("aside"), plan.mutable_attempt()->set_factors(1), plan.add_holders(0);
     *plan.mutable_layout() = encode(layout);
-    cache.take(plan, {}, kMemory)->shard.tiles[{}].elements = Buffer::allocate(8 * 8 * 4);
+    cache.take(plan, kMemory)->shard.tiles[{}].elements = Buffer::allocate(8 * 8 * 4);
     cache.set_aside(1);
     auto factors = take(2);
     ASSERT_EQ(cache.next_to_evict(), nullptr) << "they seem to fit";
@@ -292,7 +353,7 @@ TEST_F(FullProcess, HasTheTilesOfAJobThatIsSetAsideEvictedBeforeItBlamesARunning
     take(2);
     EXPECT_EQ(cache.next_to_evict(), cache.all().at(1));
 
-    cache.take(plan, {}, kMemory);
+    cache.take(plan, kMemory);
     cache.set_aside(1);
     take(3);
     EXPECT_EQ(cache.next_to_evict(), nullptr) << "their job has been back since";
@@ -304,7 +365,7 @@ TEST_F(FullProcess, DoesNotBlameAJobForTheTilesOfOneThatIsSetAside) {
     wire::Prepare plan;
     plan.mutable_attempt()->set_factors(1);
     *plan.mutable_layout() = encode(lu::Layout(1, 1, 1, {0}));
-    cache.take(plan, {}, kMemory)->shard.tiles[{}].elements = Buffer::allocate(kPageSize);
+    cache.take(plan, kMemory)->shard.tiles[{}].elements = Buffer::allocate(kPageSize);
     cache.set_aside(1);
     const auto factors = take(2);
     ASSERT_TRUE(cache.all().contains(1));

@@ -1,15 +1,8 @@
 #include <numeric>
 
-#include "job/coordinator/epoch/matrix_turns.hpp"
-#include "job/coordinator/record/utilisation_meter.hpp"
-#include "job/protocol/refinement_memory.hpp"
 #include "job/worker/dense/band_solver.hpp"
-#include "matrix/models/models.hpp"
-#include "matrix/patches/patch_reader.hpp"
-#include "matrix/survey.hpp"
 #include "scheduler/memory_model.hpp"
-#include "tests/unit/store/cluster.hpp"
-#include "tests/world/simulated_etcd.hpp"
+#include "tests/unit/job/services.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -38,37 +31,9 @@ class Slabs : public testing::Test {
   }
 
   void run(const std::function<void(const Services&, Peers&)>& body) {
-    world::Node& node = cluster.world.node(self);
-    const auto at_worker = [&](store::Store& store) {
-      const auto connection = etcd.connect(node);
-      control::JobTable jobs(*connection);
-      MatrixTurns turns;
-      Peers peers(node.rpc(), {plan.worker_group().begin(), plan.worker_group().end()}, 0);
-      UtilisationMeter utilisations(node.rpc());
-      RefinementMemory memory(kGiB, [] { return 0; });
-      matrix::Surveys surveys;
-      const store::Cluster::View view(cluster, self);
-      matrix::Models models(node.runtime(), node.rpc(), node.disk(), store, view, nullptr);
-      matrix::PatchReader patch_reader(node.runtime(), node.rpc(), store, view);
-      body({node.runtime(),
-            node.rpc(),
-            node.disk(),
-            view,
-            store,
-            jobs,
-            {},
-            utilisations,
-            memory,
-            surveys,
-            models,
-            patch_reader,
-            turns},
-           peers);
-      return true;
-    };
-    cluster.run([&] {
-      cluster.on(self, at_worker);
-      cluster.world.shut_down();
+    run_with_services(cluster, etcd, [&](const Services& services) {
+      Peers peers(services.rpc, {plan.worker_group().begin(), plan.worker_group().end()}, 0);
+      body(services, peers);
     });
   }
 

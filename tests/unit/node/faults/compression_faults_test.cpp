@@ -184,6 +184,34 @@ TEST_P(CompressionFaults, AWorkerThatRestartsDuringTheRollCallIsNotTakenToHaveWh
   });
 }
 
+TEST_P(CompressionFaults, AHolderThatAnswersOnlyPingsHoldsUpNoProduct) {
+  cluster.run([&] {
+    submit(system);
+    ASSERT_EQ(ended().state(), pb::SOLVED);
+    Index unanswered = 0;  // none if the holder is the caller, and adds up its own patch
+    const double healthy_s = solve_load_case("healthy").timing().refine_s();
+    for (const std::string& holder :
+         those([](const Factors& factors) { return factors.fine.patches.contains(GetParam()); })) {
+      cluster.world.links().set_filter([&](const Address& from, const Address& to, Packet& packet) {
+        const auto is = [&](std::uint64_t kind) {
+          return packet.header.size() > sizeof kind &&
+                 std::memcmp(&packet.header[1], &kind, sizeof kind) == 0;
+        };
+        const bool is_held =
+            from != to && to == cluster.world.node(holder).address() &&
+            (is(message_kind<job::wire::SumPatches>()) || is(message_kind<job::wire::MultiplyPatch>()));
+        return unanswered += is_held, !is_held;
+      });
+      const pb::Job solved = solve_load_case("without-" + holder);
+      cluster.world.links().set_filter({});
+      EXPECT_EQ(solved.state(), pb::SOLVED);
+      EXPECT_LT(solved.timing().refine_s(), healthy_s + 3);
+      EXPECT_FALSE(ran("low_rank.went_on_without_fine_copy"));
+    }
+    EXPECT_GT(unanswered, 0);
+  });
+}
+
 TEST_P(CompressionFaults, TheFineCopyServesLaterLoadCasesAndALostPatchIsReplaced) {
   cluster.run([&] {
     submit(system);

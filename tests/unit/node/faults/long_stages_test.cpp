@@ -100,24 +100,56 @@ TEST_F(LongStage, RepliesThatTheStoreHasLostAreAskedForAgainAndReportedAsLost) {
   });
 }
 
-TEST_F(LongStage, HelpersGoOnFromTheirIteratesAfterAPowerCut) {
-  constexpr Index kOrder = 320, kLoads = 12;
-  cluster.settings.batch_bytes = 4 * kOrder * kNumberBytes;
-  cluster.run([&] {
-    System system("job", kOrder, 1, "dam");
+class LongHelpers : public LongStage {
+ protected:
+  static constexpr Index kOrder = 320, kLoads = 12;
+
+  LongHelpers() { cluster.settings.batch_bytes = 4 * kOrder * kNumberBytes; }
+
+  static System with_many_loads(const std::string& id) {
+    System system(id, kOrder, 1, "dam");
     const Shape shape{kOrder, kLoads};
     const Buffer b = Buffer::allocate(shape.rhs_size());
     for (Index i = 0; i < kOrder * kLoads; ++i) b.as<double>()[i] = std::sin(double(i));
-    system.rhs = {"job", shape, 0, sha256(b.view()), b};
+    system.rhs = {id, shape, 0, sha256(b.view()), b};
     system.submission.shape = shape;
     system.submission.rhs_parts = {system.rhs.digest};
     system.submission.options.set_method(pb::LOW_RANK);
     system.submission.options.set_panel_width(16);
+    return system;
+  }
+
+  void refine_slowly(const System& system) {
     cluster.upload("a1", system).value();
     set_work_time(Seconds(0.02));
     cluster.commit("a1", system).value();
     run_until([](const pb::Job& job) { return job.progress().phase() == "refining"; });
     set_work_time(Seconds(1));
+  }
+};
+
+// In a load case all batches are the helpers'. Its record comes first.
+TEST_F(LongHelpers, UnsavedBatchesCountAsLostOnlyForWhatIsRepeated) {
+  cluster.settings.max_lost_work_s = 100;
+  System load_case = with_many_loads("case");
+  load_case.parts.clear(), load_case.submission.matrix_parts.reset(), load_case.submission.matrix_of = "job";
+  cluster.run([&] {
+    submit(pb::LOW_RANK, kOrder, "dam", Seconds(0.001));
+    cluster.result("a1", "job").value();
+    refine_slowly(load_case);
+    run_until([](const pb::Job& job) { return job.progress().unsaved_refinement_s() > 0; });
+    const double whole_s = job().progress().unsaved_refinement_s();
+    cluster.world.node(job().coordinator()).crash();
+    ASSERT_TRUE(eventually([&] { return job().state() == pb::SOLVED; }, Seconds(600)));
+    EXPECT_GT(counted("solve.started_from_kept_iterates"), 0);
+    EXPECT_GT(lost_s(), 0);
+    EXPECT_LT(lost_s(), whole_s);
+  });
+}
+
+TEST_F(LongHelpers, GoOnFromTheirIteratesAfterAPowerCut) {
+  cluster.run([&] {
+    refine_slowly(with_many_loads("job"));
     run_until([](const pb::Job& job) { return job.attempts(0).passes() >= 3; });
     ASSERT_EQ(job().progress().solved_rhs_count(), 0);
     for (world::Node& node : cluster.world.nodes()) node.lose_power();

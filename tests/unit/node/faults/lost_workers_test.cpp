@@ -1,6 +1,7 @@
 #include "core/probe.hpp"
 #include "job/worker/low_rank/factors.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/second_copies.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -113,6 +114,25 @@ TEST_P(LostWorkers, ATransposedJobRepeatsOnlyThePassThatLostAWorker) {
   });
 }
 
+TEST_P(LostWorkers, ATransposedJobFindsItsScalesWhileItFactorsThoughAReaderDies) {
+  system.submission.options.set_transpose(true);
+  cluster.run([&] {
+    bool was_asked = false;
+    cluster.world.links().set_filter([&](const Address& from, const Address& to, Packet& packet) {
+      const bool asks = from != to && world::request_in<job::wire::InputPass>(packet);
+      if (asks && cluster.world.node(to).name() != "a1" && !std::exchange(was_asked, true))
+        cluster.world.timeline().after(Seconds(0), [this, to] { cluster.world.node(to).crash(); });
+      return true;
+    });
+    const Epoch epoch = start_and_await("factoring").epoch();
+    EXPECT_TRUE(was_asked);
+    const pb::Job ended = solved();
+    cluster.world.links().set_filter({});
+    EXPECT_EQ(ended.epoch(), epoch);
+    EXPECT_EQ(ended.recoveries_size(), 1);
+  });
+}
+
 TEST_P(LostWorkers, ANewCoordinatorStartsFromTheIteratesOfTheOldOne) {
   cluster.run([&] {
     start_and_await("refining");
@@ -134,6 +154,25 @@ TEST_P(LostWorkers, ASiteThatIsCutOffAndHealsIsUsedAgainInTheSameEpoch) {
     cluster.world.links().heal();
     EXPECT_EQ(solved().epoch(), epoch);
     EXPECT_TRUE(ran("solve.took_worker_back"));
+  });
+}
+
+TEST_P(LostWorkers, ASiteThatWasCutOffForLongIsNotGivenUpAgain) {
+  cluster.run([&] {
+    const Epoch epoch = start_and_await("factoring").epoch();
+    cluster.world.conditions().work_time = Seconds(1);
+    const std::string site = witness.starts_with("d") ? "c" : "d";
+    Names cut, rest;
+    for (const std::string& name : all) (name.starts_with(site) ? cut : rest).push_back(name);
+    cluster.world.links().block(cut, rest), cluster.world.links().block(rest, cut);
+    sleep_for(Seconds(GetParam() % 2 == 0 ? 40 : 80));
+    cluster.world.links().heal();
+    sleep_for(Seconds(40));
+    ASSERT_EQ(job().state(), pb::RUNNING);
+    cluster.world.conditions().work_time = Seconds(0.001);
+    EXPECT_EQ(solved().epoch(), epoch);
+    EXPECT_EQ(probe_counts()["solve.took_worker_back"] - before["solve.took_worker_back"], std::ssize(cut));
+    EXPECT_FALSE(ran("solve.worker could not be reached by other workers"));
   });
 }
 

@@ -604,12 +604,32 @@ TEST_F(TightCluster, ALowRankJobThatAnotherCrowdsOutIsSolvedAfterIt) {
           .value();
     }
     submit(system);
-    ASSERT_TRUE(
-        eventually([&] { return job("small").has_pause() || control::has_ended(job("small").state()); }));
+    ASSERT_TRUE(eventually(
+        [&] { return job("small").crowded_out() > 0 || control::has_ended(job("small").state()); }));
     ASSERT_EQ(job("small").state(), pb::QUEUED) << job("small").reason();
     EXPECT_TRUE(gets_solved());
     EXPECT_TRUE(eventually([&] { return job("small").state() == pb::SOLVED; }, Seconds(600)))
         << job("small").reason();
+  });
+}
+
+TEST_F(TightCluster, AJobThatMayGoDenseKeepsItsRungWhenAnotherCrowdsItOut) {
+  const System system("small", 4000, 1, "dam");
+  cluster.memory = 2 * kGiB;
+  const auto inflate = [](const job::HeldFactors& held, Epoch) {
+    const_cast<job::Factors&>(dynamic_cast<const job::Factors&>(held)).resident_bytes += 3 * kGiB / 2;
+  };
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    start(1);
+    for (const char* name : kWorkers)
+      cluster.at(name, [&](Worker& worker) { return worker.solver().inspect(inflate), Status(); }).value();
+    cluster.commit("a1", system).value();
+    ASSERT_TRUE(eventually([&] { return job("small").crowded_out() > 0; }, Seconds(200)));
+    EXPECT_TRUE(gets_solved());
+    ASSERT_TRUE(eventually([&] { return job("small").state() == pb::SOLVED; }, Seconds(600)));
+    EXPECT_EQ(job("small").attempts_size(), 1);
+    EXPECT_EQ(job("small").attempts(0).method(), pb::LOW_RANK);
   });
 }
 

@@ -143,6 +143,38 @@ TEST(StagedPieces, OneUsersTinyPiecesLeaveRoomForAnotherUsers) {
   });
 }
 
+TEST_F(SharedDisks, ALargeIdleUploadOutlivesANightUnlessItsRoomIsWanted) {
+  constexpr Index kLarge = 12'000;
+  const auto is_open = [&](const std::string& id) {
+    return cluster.at("a1", [&](Worker& worker) { return worker.table().get(id); }).ok();
+  };
+  const Seconds expiry(cluster.settings.upload_expiry_s = 20);
+  cluster.run([&] {
+    resize_disks(10.0 * (kLarge / kOrder) * (kLarge / kOrder));
+    give_ann_a_quota(100'000 * kMiB);
+    for (const char* id : {"ann/large", "bob/large"}) create(id, {kLarge}).value();
+    create("bob/small", {kOrder}).value();
+    sleep_for(20 * expiry);
+    EXPECT_TRUE(is_open("bob/large"));
+    EXPECT_FALSE(is_open("bob/small") || is_open("ann/large"));
+    sleep_for(6 * expiry);
+    EXPECT_FALSE(is_open("bob/large"));
+
+    create("bob/idle", {kLarge}).value();
+    resize_disks(5.0 * (kLarge / kOrder) * (kLarge / kOrder));
+    EXPECT_FALSE(create("eve/next", {kLarge}));
+    EXPECT_TRUE(succeeds_in_time([&] { create("eve/next", {kLarge}).value(); }));
+    // It has stored nothing, and so was only passed. This is what becomes of one that is in the way.
+    const auto lapse = [](pb::Job& job) {
+      return job.mutable_claim()->set_state(pb::Claim::LAPSED), Status();
+    };
+    cluster.at("a1", [&](Worker& worker) { return worker.table().update("bob/idle", lapse); }).value();
+    sleep_for(2 * expiry);
+    EXPECT_FALSE(is_open("bob/idle"));
+    EXPECT_TRUE(is_open("eve/next"));
+  });
+}
+
 TEST_F(SharedDisks, AWaitingUploadThatSendsNothingHoldsUpNoOtherUser) {
   resize_disks(7.5);
   cluster.run([&] {

@@ -233,9 +233,12 @@ TEST_F(OneCopy, ACommitThatMeetsALossIsNotToldThatItsInputIsBad) {
   });
 }
 
-class OneCopyWhile : public OneCopy, public testing::WithParamInterface<const char*> {};
+class OneCopyWhile : public OneCopy, public testing::WithParamInterface<const char*> {
+ protected:
+  void expect_lost_parts_to_end_no_epoch();
+};
 
-TEST_P(OneCopyWhile, LostOnlyCopiesComeBackWithinTheEpoch) {
+void OneCopyWhile::expect_lost_parts_to_end_no_epoch() {
   cluster.settings.sketch_from_n = cluster.settings.skeleton_from_n = 1;
   system.submission.options.set_panel_width(32);
   cluster.run([&] {
@@ -254,6 +257,13 @@ TEST_P(OneCopyWhile, LostOnlyCopiesComeBackWithinTheEpoch) {
     EXPECT_EQ(job().epoch(), epoch);
   });
   EXPECT_EQ(passes("low_rank.got_parts_again"), 1);
+}
+
+TEST_P(OneCopyWhile, LostOnlyCopiesComeBackWithinTheEpoch) { expect_lost_parts_to_end_no_epoch(); }
+
+TEST_P(OneCopyWhile, PartsThatHaveComeBackCountOnceInTheScalesOfATranspose) {
+  system.submission.options.set_transpose(true);
+  expect_lost_parts_to_end_no_epoch();
 }
 
 INSTANTIATE_TEST_SUITE_P(Phases, OneCopyWhile,

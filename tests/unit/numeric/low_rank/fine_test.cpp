@@ -11,19 +11,21 @@ namespace {
 constexpr Accuracy kFine{.samples = samples_for(kNineDigits), .fine_tolerance = kNineDigits};
 
 struct Written {
-  Written(std::vector<double> numbers, digits::Allowance allowance) : read(numbers.size()) {
+  Written(std::vector<double> numbers, digits::Allowance allowance, bool tightly = false)
+      : read(numbers.size()) {
     std::vector<std::byte> bytes(1 + digits::largest_size(std::ssize(numbers)));
     std::byte* const start = bytes.data() + 1;  // not aligned
-    const std::byte* const end = digits::write(numbers, allowance, start);
+    const std::byte* const end = (tightly ? digits::write_tightly : digits::write)(numbers, allowance, start);
     EXPECT_EQ(digits::read(start, read), end);
     EXPECT_EQ(digits::skip(start, std::ssize(numbers), end), end);
     EXPECT_THROW(digits::skip(start, std::ssize(numbers), end - 1), Failure);
+    size = end - start - digits::kHeaderSize;
     width = (end - start - digits::kHeaderSize) / std::ssize(numbers);
     for (std::size_t i = 0; i < numbers.size(); ++i) error = std::hypot(error, numbers[i] - read[i]);
   }
 
   std::vector<double> read;
-  Bytes width;
+  Bytes size, width;
   double error = 0;
 };
 
@@ -44,6 +46,22 @@ TEST(Digits, ARunHasTheFewestBytesThatMeetItsAllowance) {
     }
   }
   EXPECT_EQ(widths, (std::set<Bytes>{0, 1, 2, 3, 4, 5, 6, 8}));
+}
+
+TEST(Digits, ATightRunHasTheFewestBitsThatMeetItsAllowance) {
+  for (const Index count : {1, 2, 7, 56, 301}) {
+    const Matrix<double> column = gaussian<double>(count, 1, 1);
+    const std::vector<double> numbers(column.data, column.data + column.rows);
+    const double norm = std::sqrt(digits::sum_of_squares(numbers));
+    for (double share = 10; share > 1e-17; share /= 1.7) {
+      const Written tight(numbers, {.absolute = share * norm}, true);
+      EXPECT_LE(tight.error, (count < 56 ? 1.8 : 1.2) * share * norm);
+      EXPECT_LE(tight.size, Written(numbers, {.absolute = share * norm}).size);
+      if (count >= 56 && 1e-8 < share && share < 0.1) {
+        EXPECT_GT(tight.error, share * norm / 3);
+      }
+    }
+  }
 }
 
 TEST(Digits, ExtremeNumbersComeBackAsTheyAre) {
@@ -217,6 +235,27 @@ TEST(FineCopy, NoisyEntriesGetOnlyTheDigitsThatTheyHave) {
   EXPECT_EQ(accuracy_with(1e-4), 1);
 }
 
+// A strip whose rows are these columns: what it orders, what it makes, and the entries that it foresees.
+std::tuple<std::vector<Order>, Strip, Index> compressed(View<const double> rows, Index strip) {
+  const Scaling none{std::vector<int>(rows.rows), std::vector<int>(rows.rows)};
+  const Analysis analysis{none, none, Tiling::natural(rows.rows, rows.cols)};
+  const RowPacker packer(analysis, 1);
+  StripCompressor<double> compressor(analysis, strip, {.samples = samples_for(0)});
+  std::vector<Order> orders;
+  for (; !compressor.done(); compressor.end_round()) {
+    const RowPacker::Prepared order(compressor.order());
+    std::vector<Buffer> packed;
+    for (Index i = 0; i < rows.cols; ++i)
+      packed.push_back(packer.pack<double>(order, strip * rows.cols + i, compressor.own_tiles(i),
+                                           {rows.column(i), std::size_t(rows.rows)}));
+    compressor.begin_round(packed);
+    for (Index column = 0; column < analysis.tiling.blocks(); ++column) compressor.work(column);
+    orders.push_back(order.order);
+  }
+  const Index foreseen = compressor.foreseen_entries().value_or(0);
+  return {orders, std::move(compressor).result(), foreseen};
+}
+
 // The second strip of a matrix in which each tile has this rank, and level singular values.
 struct LevelStrip {
   static constexpr Index kWidth = 300, kBlocks = 5;
@@ -227,23 +266,10 @@ struct LevelStrip {
       multiply<double>(rows.row_range(j * kWidth, (j + 1) * kWidth), Accumulation::set,
                        gaussian<double>(kWidth, rank, j), gaussian<double>(rank, kWidth, kBlocks + j));
     }
-    const Scaling none{std::vector<int>(rows.rows), std::vector<int>(rows.rows)};
-    const Analysis analysis{none, none, Tiling::natural(rows.rows, kWidth)};
-    const RowPacker packer(analysis, 1);
-    StripCompressor<double> compressor(analysis, 1, {.samples = samples_for(0)});
-    for (; !compressor.done(); compressor.end_round()) {
-      const RowPacker::Prepared order(compressor.order());
-      std::vector<Buffer> packed;
-      for (Index i = 0; i < kWidth; ++i)
-        packed.push_back(packer.pack<double>(order, kWidth + i, compressor.own_tiles(i),
-                                             {rows.column(i), std::size_t(rows.rows)}));
-      compressor.begin_round(packed);
-      for (Index column = 0; column < kBlocks; ++column) compressor.work(column);
-      orders.push_back(order.order);
-    }
-    foreseen_share = double(compressor.foreseen_entries().value_or(0)) / double(rows.rows * kWidth);
-    const Matrix<double> last =
-        converted<double, float>(expand(std::move(compressor).result().rough.back().unpack<float>(0)));
+    const auto [asked, strip, foreseen] = compressed(rows, 1);
+    orders = asked;
+    foreseen_share = double(foreseen) / double(rows.rows * kWidth);
+    const Matrix<double> last = converted<double, float>(expand(strip.rough.back().unpack<float>(0)));
     error =
         distance<double>(last, numeric::transposed<double>(rows.row_range(rows.rows - kWidth, rows.rows))) /
         max_abs<double>(last);
@@ -262,6 +288,34 @@ TEST(Strip, SketchesGetWiderWhereTheRanksCallForIt) {
   for (const LevelStrip& strip : {low, high, full}) EXPECT_LT(strip.error, 1e-3);
   EXPECT_LT(high.foreseen_share, 0.6);
   EXPECT_GT(full.foreseen_share, 0.95);
+  EXPECT_LT(high.orders[1].samples, 60 + kProbes + 1) << "the first samples are not fetched again";
+}
+
+TEST(Strip, AFewNearTilesGetFurtherSamplesIfThatSavesEnough) {
+  constexpr Index kWidth = 1000, kBlocks = 12, kStrip = 0;
+  const auto orders_with = [](Index near_tiles) {
+    const Matrix<double> rows(kBlocks * kWidth, kWidth), near = graded<double>(kWidth, kWidth, 0.85);
+    for (Index j = 0; j < kBlocks; ++j) {
+      const View<double> tile = rows.row_range(j * kWidth, (j + 1) * kWidth);
+      if (0 < j && j <= near_tiles) {
+        copy<double>(near.row_range(0, kWidth), tile);
+      } else {
+        multiply<double>(tile, Accumulation::set, gaussian<double>(kWidth, 5, j),
+                         gaussian<double>(5, kWidth, 1));
+      }
+    }
+    const auto [orders, strip, foreseen] = compressed(rows, kStrip);
+    const Matrix<double> made = converted<double, float>(expand(strip.rough[1].unpack<float>(0)));
+    EXPECT_LT(distance<double>(made, numeric::transposed<double>(near.row_range(0, kWidth))),
+              2e-3 * max_abs<double>(made));
+    return orders;
+  };
+  const std::vector<Order> few = orders_with(2), more = orders_with(6);
+  ASSERT_EQ(few.size(), 2);
+  EXPECT_EQ(few[1].whole, (std::vector<Index>{1, 2}));
+  ASSERT_EQ(more.size(), 3);
+  EXPECT_EQ(more[1].sketched, (std::vector<Index>{1, 2, 3, 4, 5, 6}));
+  EXPECT_TRUE(more[2].whole.empty());
 }
 
 }  // namespace

@@ -70,6 +70,32 @@ TEST(Lifting, IsCalledForByChainsOfPenaltiesAlone) {
   }
 }
 
+TEST(Lifting, IsCalledForByTiesThatAreTooTightForACopyOfSixDigits) {
+  const Problem problem("penalty-ties", 1200, 5);
+  const Analysis analysis = analyse(LocalMatrix<double>::of(problem.rows()), kWidth);
+  EXPECT_GT(analysis.largest_weight(), 3e8);
+  EXPECT_TRUE(analysis.has_chains);
+  expect_solved(problem, answer_in_fp64(problem, 3e-10, 0));
+}
+
+TEST(RoughFactors, GiveWayWithoutASecondSearchIfTheyLoseTheProbeAmongSoftMotions) {
+  const Problem problem("springs-1e-10", 900, 3);
+  const auto a = LocalMatrix<double>::of(problem.rows());
+  const ReferenceLu<double> lu(a, analyse(a, kWidth), {.fine_tolerance = kSixDigits});
+  RemoteSystem<double> system = lu.as_system();
+  system.may_give_way = true;
+  system.fine->multiply = [multiply = system.fine->multiply, calls = 0](Op op, View<const double> y) mutable {
+    const Matrix<double> noisy = gaussian<double>(y.rows, y.cols, ++calls);
+    for (Index k = 0; k < y.cols; ++k) {
+      for (Index i = 0; i < y.rows; ++i) noisy(i, k) = y(i, k) * (1 + 5e-6 * noisy(i, k));
+    }
+    return multiply(op, noisy);
+  };
+  const Answer<double> answer = find_answer(system, problem.b);
+  EXPECT_EQ(answer.verdict, Verdict::too_soft) << answer.reason;
+  EXPECT_LE(answer.passes, 9);
+}
+
 TEST(Lifting, LeavesTheRowsOfAModelWithoutPenaltiesAlone) {
   const Problem problem("dam", 1200, 3);
   const auto a = LocalMatrix<double>::of(problem.rows());

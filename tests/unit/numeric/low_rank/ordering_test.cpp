@@ -70,6 +70,23 @@ TEST(Neighbours, ARecordOfAnotherMatrixIsRefused) {
   EXPECT_THROW(Neighbours(30, 1).set(30, records), Failure);
 }
 
+TEST(Balancing, LeavesTheDiagonalOfATransposedModelAsLargeAsTheModelsOwn) {
+  ProblemOf<Complex> problem("valley", 2000);
+  for (const bool is_transposed : {false, true}) {
+    for (Index i = 0; is_transposed && i < problem.n; ++i) {
+      for (Index j = 0; j < i; ++j) std::swap(problem.a(i, j), problem.a(j, i));
+    }
+    const Analysis analysis = analyse(LocalMatrix<Complex>::of(problem.rows()), 128);
+    Index small = 0;
+    for (Index position = 0; position < problem.n; ++position) {
+      const Index i = analysis.tiling.rows[position], j = analysis.tiling.columns[position];
+      const int exponent = analysis.balancing.row_exponents[i] + analysis.balancing.col_exponents[j];
+      small += std::ldexp(modulus(problem.a(i, j)), exponent) < 0.125;
+    }
+    EXPECT_LT(small, problem.n / 50) << is_transposed;
+  }
+}
+
 TEST(Ordering, TakesASendersStripsOnlyForSmallBodiesThatTheyLeaveWhole) {
   constexpr Index kBody = 25, kStrips = 8, kOrder = 4 * kStrips * kBody, kWidth = kOrder / kStrips;
   const Matrix<double> bodies = gaussian<double>(kOrder, kOrder, 1);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "numeric/refinement/corrector.hpp"
 #include "tests/unit/numeric/refinement/ladder.hpp"
 #include "tests/unit/numeric/refinement/supports.hpp"
 
@@ -74,6 +75,32 @@ void expect_a_light_middle_pass(const ProblemOf<E>& problem) {
 TEST(FineCopy, OfSixDigitsNeedsOnlyALightPassBeforeTheGate) {
   expect_a_light_middle_pass(Problem("dam", 600));
   expect_a_light_middle_pass(ComplexProblem("helmholtz", 500));
+}
+
+// The copy has that row exactly, as it has any whose entries all lie near the diagonal.
+Index passes_with_a_faint_row(Index row, double share) {
+  Problem problem("dam", 600);
+  const double usual = std::abs(find_answer(with_copy(problem, 1e-3, 5e-7), problem.b).x(row, 0));
+  for (Index j = 0; j < problem.n; ++j) problem.a(row, j) = j == row ? problem.a(row, j) : 0;
+  problem.b(row, 0) = share * usual * problem.a(row, row);
+  RemoteSystem<double> system = with_copy(problem, 1e-3, 5e-7);
+  const double entry =
+      std::ldexp(problem.a(row, row), system.scaling.row_exponents[row] + system.scaling.col_exponents[row]);
+  system.fine->multiply = [=, multiply = system.fine->multiply](Op op, View<const double> y) {
+    const auto product = multiply(op, y);
+    for (Index k = 0; op == Op::plain && k < y.cols; ++k) (*product)(row, k) = entry * y(row, k);
+    return product;
+  };
+  const Answer<double> answer = find_answer(system, problem.b);
+  EXPECT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+  return answer.passes;
+}
+
+TEST(FineCopy, OfSixDigitsNeedsNoFurtherPassForAFaintRowThatItHasExactly) {
+  for (const Index row : {17, 301}) {
+    for (const double share : {1e-6, 1e-7})
+      EXPECT_EQ(passes_with_a_faint_row(row, share), 3) << row << " " << share;
+  }
 }
 
 TEST(FineCopy, RefinesBeforeItNeedsTheCertificateAndTakesNoDoubtfulOne) {
@@ -250,6 +277,26 @@ TEST(FineCopy, NeitherSolvesASingularFamilyNorCallsARegularOneSingular) {
   for (const examples::Family& family : examples::catalogue()) expect_no_false_verdict<double>(family);
   for (const examples::Family& family : examples::catalogue(pb::COMPLEX128))
     expect_no_false_verdict<Complex>(family);
+}
+
+// Here one row is out of the copy's reach, which stands for the rounding that ties magnify.
+TEST(FineCopy, IsKeptWhenAResidualWithTiesStopsFallingAtItsRounding) {
+  const Problem problem("dam", 300);
+  RemoteSystem<double> system = roughly_factored(problem);
+  system.ties = {[](Op, bool, View<double>) {}, 1e8};
+  system.fine = perturbed_copy(system.scaling, problem.rows(), 1e-9);
+  system.fine->multiply = [multiply = system.fine->multiply](Op op, View<const double> y) {
+    const auto images = multiply(op, y);
+    return (*images)(0, 0) = 0, images;
+  };
+  const Corrector<double>::Request insatiable{0, [](double) { return [](auto, auto) { return false; }; }};
+  for (const double floor : {1e-12, 1e-6}) {
+    const Matrix<double> load = gaussian(problem.n, 1, 1);
+    load(0, 0) = floor;
+    Corrector<double> corrector(system, 1);
+    corrector.correct(load, {&insatiable, 1});
+    EXPECT_EQ(corrector.has_stalled(), floor == 1e-6);
+  }
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 // Floating bodies that only the errors of their numbers hold, and sound systems that look like them.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "tests/unit/numeric/refinement/short_numbers.hpp"
 
 namespace farsolve::numeric {
@@ -168,6 +170,22 @@ TEST(NumbersWithAllTheirDigits, DoNotHoldAFloatingBodyByTheirNoise) {
   }
 }
 
+// The noise of a stiff spring is most of the sums of both its ends, so they are alike without being smooth.
+TEST(NumbersWithAllTheirDigits, DoNotHoldStiffPairsByTheirSymmetricNoise) {
+  for (const double stiff : {30., 300., 3000.}) {
+    expect_all(false, fmt::format("pairs on springs of {}", stiff), [&](Seed seed) {
+      const Problem net = network(2 * order_for(seed), 5, seed);
+      const Matrix<double> noise = gaussian(net.n, net.n, seed);
+      for (Index i = 0, j = net.n / 2; j < net.n; ++i, ++j)
+        net.a(i, j) = net.a(j, i) = -stiff, net.a(i, i) += stiff, net.a(j, j) += stiff;
+      for (Index i = 0; i < net.n; ++i) {
+        for (Index j = 0; j < i; ++j) net.a(j, i) = net.a(i, j) *= 1 + 1e-7 * noise(i, j);
+      }
+      return net;
+    });
+  }
+}
+
 TEST(NumbersWithAllTheirDigits, DoNotHoldABodyBesideAHeldOneByTheirNoise) {
   expect_all(false, "one of two bodies, with noise", [](Seed seed) {
     const Problem body("unsupported-balanced", order_for(seed), seed);
@@ -322,6 +340,25 @@ TEST(NumbersWithAllTheirDigits, OfAWeaklyHeldBodyAreSolved) {
         return problem;
       });
     }
+  }
+}
+
+// Its rows' sums are tiny beside the springs and have either sign, so only their smoothness tells them from
+// noise.
+TEST(NumbersWithAllTheirDigits, OfBlocksOnContactSpringsAreSolvedInAnyOrderOfRowsAndOfColumns) {
+  for (const Seed seed : {1, 2}) {
+    const Problem model("contact-springs", 1200, seed), shuffled(model.n);
+    std::vector<Index> rows(model.n);
+    std::iota(rows.begin(), rows.end(), 0);
+    std::vector<Index> columns = rows;
+    std::mt19937_64 random(seed);
+    std::ranges::shuffle(rows, random), std::ranges::shuffle(columns, random);
+    for (Index i = 0; i < model.n; ++i) {
+      shuffled.b(i, 0) = model.b(rows[i], 0);
+      for (Index j = 0; j < model.n; ++j) shuffled.a(i, j) = model.a(rows[i], columns[j]);
+    }
+    const Answer<double> answer = answer_to(shuffled, 0);
+    EXPECT_EQ(answer.verdict, Verdict::solved) << answer.reason;
   }
 }
 

@@ -15,7 +15,7 @@ struct Nearly {
     if (accuracy_of_copy > 0) system.fine = perturbed_copy(system.scaling, problem.rows(), accuracy_of_copy);
     system.has_near_products = true;
     system.multiply = [&, exactly = system.multiply](View<const E> x, Summation summation) {
-      if (summation != Summation::near) return exact.push_back(Matrix<E>::copy_of(x)), exactly(x, summation);
+      if (!is_by_factors(summation)) return exact.push_back(Matrix<E>::copy_of(x)), exactly(x, summation);
       const auto sums = Products<E>::zeros(x.rows, x.cols, summation);
       multiply_rows<E>(system.scaling, 0, other.rows(), x, sums.signed_sum, sums.absolute_sum);
       return sums;
@@ -86,12 +86,37 @@ TEST(NearPasses, LeaveNoXLessAccurateThanUsual) {
     EXPECT_LE(exact_passes<double>("dam", 300, noise, 1e-9), 2);
 }
 
+TEST(NearPasses, MayBeCoarseForASlightCorrection) {
+  const Problem problem("dam", 600), rough = with_noise<double>("dam", 600, kCoarseness * kEpsilon);
+  Nearly finely(problem, problem, 5e-7), coarsely(problem, rough, 5e-7);
+  RemoteSystem<double> system = finely.system;
+  std::vector<Summation> passes;
+  system.multiply = [&](View<const double> x, Summation summation) {
+    passes.push_back(summation);
+    return (summation == Summation::coarse ? coarsely : finely).system.multiply(x, summation);
+  };
+  const Answer<double> answer = find_answer(system, problem.b);
+  ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+  EXPECT_LE(problem.errors_of(answer.x).componentwise, 3 * kEpsilon);
+  EXPECT_EQ(passes, std::vector({Summation::near, Summation::coarse, Summation::working}));
+}
+
 TEST(NearPasses, CannotHideThatAMatrixIsSingular) {
   const Problem body("unsupported-balanced", 300);
   for (const double noise : {kEpsilon, 1e-9, 1e-5}) {
     const Problem held = with_noise<double>("unsupported-balanced", 300, noise);
     EXPECT_EQ(find_answer(Nearly(body, held, 1e-9).system, body.b).verdict, Verdict::singular) << noise;
   }
+}
+
+TEST(NearPasses, NeedNoSecondSearchToProveThatAMatrixIsSingular) {
+  const Problem body("unsupported-balanced", 300);
+  const Problem alike = with_noise<double>("unsupported-balanced", 300, kEpsilon);
+  Nearly nearly(body, alike, 1e-9);
+  const Answer<double> answer = find_answer(nearly.system, body.b);
+  EXPECT_EQ(answer.verdict, Verdict::singular);
+  nearly.system.has_near_products = false;
+  EXPECT_LT(answer.passes, 3 * find_answer(nearly.system, body.b).passes / 2);
 }
 
 TEST(NearPasses, CannotMakeAMatrixSingular) {

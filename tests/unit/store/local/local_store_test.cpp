@@ -362,5 +362,33 @@ TEST(LocalStore, WritesAPieceAgainIfItsRecordHasRotted) {
   });
 }
 
+TEST(LocalStore, RewritesALongIndexSeldomWhileItGrowsAndSoonAfterAnErasure) {
+  Machine machine;
+  machine.world.run([&] {
+    const auto index_size = [&] {
+      return machine.node.drive().files().at(machine.file_ending(".index")).bytes.size();
+    };
+    const auto grow_and_erase = [&](LocalStore& local_store) {
+      for (Index i = 0; i < 1000; ++i) local_store.write(piece(i, 100)).value();
+      std::set<std::size_t> sizes;
+      for (Index i = 1000; i < 1040; ++i, sleep_for(Seconds(1))) {
+        local_store.write(piece(i, 100)).value();
+        if (i > 1002) sizes.insert(index_size());
+      }
+      EXPECT_GT(sizes.size(), 1);
+      EXPECT_LT(sizes.size(), 8);
+      local_store.erase(piece(0, 100).piece.block);
+      sleep_for(Seconds(3));
+      local_store.write(piece(1040, 100)).value();
+    };
+    machine.with_local_store(grow_and_erase).value();
+    const auto look = [](LocalStore& local_store) {
+      EXPECT_EQ(listed(local_store), 1040);
+      EXPECT_TRUE(local_store.pieces_of(piece(0, 100).piece.block).empty());
+    };
+    machine.with_local_store(look).value();
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::store
