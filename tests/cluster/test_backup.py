@@ -181,6 +181,42 @@ def test_a_restore_only_adds(new_cluster: NewCluster, example: Example, scratch:
     assert new.run("status", "cancelled").code == NO_SUCH_JOB
 
 
+def test_an_id_that_names_another_matrix_after_a_restore_neither_answers_for_the_first_nor_lends_it(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    first, revised, folder = example("dam", 100), example("dam", 100, seed=2), scratch / "backup"
+    np.save(scratch / "I.npy", [3]), np.save(scratch / "R.npy", 2 * np.load(first.a)[[3]])
+    jobs: dict[str, list[object]] = {"case": [], "patch": ["--rows", scratch / "I.npy", scratch / "R.npy"]}
+
+    def codes(user: Cluster, lender: str) -> list[int]:
+        return [user.run("solve", *words, first.b, "-o", first.x, matrix_of=lender, id=job_id).code
+                for job_id, words in jobs.items()]
+
+    def with_dam(system: System) -> tuple[Cluster, Cluster, Cluster]:
+        cluster = new_cluster(workers=3, rtt_ms=0)
+        alice, bob = cluster.add_user("alice"), cluster.add_user("bob")
+        alice.solve(system, id="dam", keep="1h")
+        alice.ask("share", "dam", "bob")
+        return cluster, alice, bob
+
+    old, alice, bob = with_dam(first)
+    assert codes(alice, "dam") == codes(bob, "alice/dam") == [0, 0]
+    alice.ask("unshare", "dam", "bob")
+    old.ask("backup", folder, pinned=True)
+    read = f"GET /v1/backup/blocks/result.{b'alice/dam'.hex()}"
+    wait_until(lambda: read in old.run("audit", user="admin").stdout, "the reading of x to be audited")
+    alice.ask("delete", "dam")
+    assert codes(alice, "dam") == codes(bob, "alice/dam") == [0, 0]
+    old.down()
+
+    new, alice, bob = with_dam(revised)
+    new.ask("restore", folder)
+    assert codes(alice, "dam") == codes(bob, "alice/dam") == [TAKEN, TAKEN]
+    assert bob.run("solve", first.b, "-o", first.x, matrix_of="case").code == NOT_ALLOWED
+    assert [job["id"] for job in alice.ask("list", matrix_of="dam")] == ["dam"]
+    alice.ask("delete", "dam")
+    assert codes(alice, "dam") == [TAKEN, TAKEN]
+
+
 def test_a_result_that_is_lost_fails_a_backup_and_comes_back_from_one(
         new_cluster: NewCluster, example: Example, scratch: Path) -> None:
     cluster, system = new_cluster(workers=3, rtt_ms=0), example("dam", 100)

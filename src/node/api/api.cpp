@@ -30,10 +30,13 @@ bool matches(std::string_view pattern, const std::vector<std::string>& path) {
   return pattern.empty();
 }
 
+constexpr std::string_view kBlocksRoute = "/v1/backup/blocks/{bucket}/{part}";
+
 // Refusals, changes and the reading of data are audited. Polls and the parts of an upload are too many.
 bool is_audited(const HttpRequest& request, std::string_view pattern, const Result<HttpReply>& reply) {
   if (!reply && is_refusal(reply.error().code)) return true;
-  if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
+  const bool is_upload_part = pattern.ends_with("{part}") && pattern != kBlocksRoute;
+  if (request.caller.name.empty() || pattern.empty() || is_upload_part ||
       pattern.starts_with("/v1/jobs/{id}/pieces") || pattern.ends_with("/assemble") ||
       pattern.ends_with("/compare") || pattern.ends_with("/senders") || pattern == "/v1/discard" ||
       pattern == "/v1/line")
@@ -215,7 +218,9 @@ HttpReply Api::handle(HttpRequest request) {
     event.detail = remark;
     const bool only_reads = request.method == "GET" || (found && route->handle == &Api::solve);
     event.changes = admitted && !only_reads && (reply || reply.error().code == Code::unavailable);
-    audit_.note(event);
+    if (!reply || route->pattern != kBlocksRoute) return audit_.note(event);
+    event.request.resize(event.request.rfind('/'));
+    audit_.note_now_and_then(event);
   });
   reply = capture([&] {
     admit(request, found ? route->access : Access::user);

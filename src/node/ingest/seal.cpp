@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "control/jobs/binding.hpp"
+#include "control/jobs/lineage.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/readers.hpp"
 #include "control/jobs/retention.hpp"
@@ -128,16 +129,17 @@ void complete_coding(Submission& submission, const pb::Upload& upload) {
   }
 }
 
-// The identity of those of matrix_of's matrix.
-Digest patches_lent_to(const pb::Job& job) {
-  const pb::PatchedMatrix& patched = job.matrix().patched();
-  return job.has_patch() && !patched.ancestors().empty() ? patched.ancestors().rbegin()->identity()
-                                                         : patched.identity();
+// Whether the id of the job's lender names no other matrix. That job may be gone, or no longer store its own.
+bool still_names_its_lender(control::JobTable& table, const pb::Job& job) {
+  const auto hint = table.recall(job.matrix_of());  // an id that has lent never gets another matrix
+  if (hint && control::has_matrix_lent_to(hint.value(), job)) return true;
+  const auto found = table.get(job.matrix_of());
+  return (!found && found.error().code == Code::not_found) || control::has_matrix_lent_to(found.value(), job);
 }
 
 // A stated error is in the input's digest, and one that comes from the `lent` matrix is not.
 bool inherits_the_same_error(const pb::Job& job, const Submission& again, const pb::StoredMatrix& lent) {
-  if (again.options.has_entry_error() || again.matrix_of == job.matrix_of()) return true;
+  if (again.options.has_entry_error()) return true;
   const pb::StoredMatrix& own = job.matrix();
   if (job.has_patch()) return lent.entry_error() <= std::max(own.entry_error(), rounding_of(own));
   return lent.has_entry_error() == own.has_entry_error() && lent.entry_error() == own.entry_error();
@@ -304,13 +306,18 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
     if (has_other_parts && !restate_for(job, named, store_)) throw Failure(taken(id));
     Digest patches;  // of the matrix that it shares
     pb::StoredMatrix lent;
+    const bool has_same_lender = named.matrix_of == job.matrix_of() &&
+                                 (named.matrix_of.empty() || still_names_its_lender(table_, job));
     const pb::Blob manifest = [&] {
       if (named.model) return manifest_of(matrix_of_model(id, *named.model));
       if (named.matrix_parts && !named.coding) return manifest_of(id, *named.matrix_parts);
       if (named.matrix_of.empty()) return manifest_of(job.matrix());
-      if (named.matrix_of == job.matrix_of())
-        return patches = patches_lent_to(job), manifest_of(job.matrix());
-      const pb::Job lending = lender(named.matrix_of, named.shape);
+      if (has_same_lender) return patches = control::patches_lent_to(job), manifest_of(job.matrix());
+      const auto found = capture([&] { return lender(named.matrix_of, named.shape); });
+      // The caller may have no right to hear of the job that has that id now.
+      if (!found && found.error().code != Code::unavailable && named.matrix_of == job.matrix_of())
+        throw Failure(taken(id));
+      const pb::Job& lending = found.value();
       lent = lending.matrix(), patches = lent.patched().identity();
       const pb::Blob own = manifest_of(job.matrix());
       const bool must_be_read =
@@ -319,7 +326,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
       return must_be_read && has_same_root(job, lending, store_) ? own : manifest_of(lent);
     }();
     if (job.input_digest() != input_digest(named, manifest, patches_meant_by(named, patches)) ||
-        !inherits_the_same_error(job, named, lent))
+        !(has_same_lender || inherits_the_same_error(job, named, lent)))
       throw Failure(taken(id));
     check_is_in_group(job, named.group.value_or(""));
     if (job.has_provisional() && !control::has_ended(job.state())) make_binding_last(members_, store_, job);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control/accounts/account_edits.hpp"
+#include "control/jobs/lineage.hpp"
 #include "core/api/job_id.hpp"
 #include "node/jobs/admission.hpp"
 
@@ -42,7 +43,11 @@ bool is_lent_by_owners(const Caller& caller, const pb::Job& job, Jobs& jobs) {
   for (const std::string& lender : nearer) {
     if (by_owner.contains(owner_of(lender))) by_owner[owner_of(lender)].push_back(lender);
   }
-  const auto is_lent = [&](const std::string& id) { return is_readable(caller, id, jobs); };
+  const auto is_lent = [&](const std::string& id) {
+    if (may_manage(caller, id)) return true;
+    const Result<pb::Job> lender = jobs.confirmed(id);
+    return is_shared(caller, lender) && control::has_its_owners_part_of(lender.value(), job);
+  };
   return std::ranges::all_of(by_owner, [&](const auto& entry) {
     return entry.first == owner_of(job.id()) ? may_read(caller, job)
                                              : std::ranges::any_of(entry.second, is_lent);

@@ -19,9 +19,9 @@ Condition in_group(const Caller& caller, const std::string& name) {
 // A reader is not told which of another's jobs have the same matrix.
 Condition on_matrix_of(const Caller& caller, const std::string& name, Jobs& jobs) {
   const pb::Job named = jobs.status(job_to_read(caller, name, jobs))->job;
-  return [=, matrix = control::matrix_id_of(named)](const pb::Job& job) {
+  return [=, matrix = named.matrix().bucket()](const pb::Job& job) {
     return job.id() == named.id() ||
-           (!matrix.empty() && control::matrix_id_of(job) == matrix && may_manage(caller, job.id()) &&
+           (!matrix.empty() && job.matrix().bucket() == matrix && may_manage(caller, job.id()) &&
             job.matrix().computed().parameter() == named.matrix().computed().parameter());
   };
 }

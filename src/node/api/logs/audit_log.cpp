@@ -18,6 +18,7 @@ using Json = nlohmann::ordered_json;
 // the ring could keep it.
 constexpr Index kMostDeeds = 2000, kMostRefusals = 50;
 constexpr std::size_t kMaxTextLength = 300;
+constexpr Seconds kRepetitionsLeftOut{60};
 
 std::string ring_of(const AuditLog::Event& event) {
   return event.user.empty() ? ClusterLog::kStrangers : event.user + (event.changes ? "+changes" : "+others");
@@ -74,6 +75,12 @@ void AuditLog::note(Event event) {
   }
   ++tallies.try_emplace(event, Tally{this_runtime().cluster_time_s()}).first->second.count;
   log_.wake();
+}
+
+void AuditLog::note_now_and_then(const Event& event) {
+  if (now() >= recent_until_ || std::ssize(recent_) >= kMostDeeds)
+    recent_.clear(), recent_until_ = now() + kRepetitionsLeftOut;
+  if (recent_.insert(event).second) note(event);
 }
 
 ClusterLog::Batch AuditLog::drain() {

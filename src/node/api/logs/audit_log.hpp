@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "node/api/logs/cluster_log.hpp"
@@ -26,6 +27,8 @@ class AuditLog {
 
   // Never waits. The event is on disk about half a second later.
   void note(Event event);
+  // For the blocks of one array, which may be so many that they would push all else out of the ring.
+  void note_now_and_then(const Event& event);
 
  private:
   struct Tally {
@@ -37,6 +40,8 @@ class AuditLog {
 
   ClusterLog& log_;
   std::map<std::string, std::map<Event, Tally>> pending_;  // by ring
+  std::set<Event> recent_;
+  Instant recent_until_;
   std::shared_ptr<void> source_;
 };
 
