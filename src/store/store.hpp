@@ -65,6 +65,8 @@ class Store {
   // Whether it has a piece of a block with this index and another content: see block_name.hpp. If the
   // name is a plain digest, that block must have this size too.
   bool has_other_version(const BlockId& id, Bytes size) const;
+  // The other blocks with its index and content, of which this worker has a piece.
+  std::vector<BlockId> other_forms_of(const BlockId& id) const;
   // Some block with this index, of which this worker has a whole copy. It has the content of the name `like`.
   std::optional<BlockId> whole_copy_of(const std::string& bucket, Index index,
                                        std::optional<std::string_view> like = {}) const;

@@ -104,6 +104,11 @@ void unbind(pb::Job& job) {
   upload.set_sent_in_pieces(job.sent_in_pieces());
   upload.set_latest_upload(job.latest_upload());
   *upload.mutable_uploads() = job.uploads();
+  // The slabs that are left in its bucket mean nothing in any other cut.
+  if (job.matrix().has_coding() && job.matrix_of().empty() && !job.uploads().empty()) {
+    pb::Coding& cut = *upload.mutable_uploads(0)->mutable_coding() = job.matrix().coding();
+    cut.clear_sum(), cut.clear_stored_bytes(), cut.clear_sent_bytes();
+  }
   upload.set_parts_requested_at_s(job.parts_requested_at_s());
   upload.set_epoch(job.epoch());
   *upload.mutable_claim() = job.claim();

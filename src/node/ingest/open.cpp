@@ -255,6 +255,9 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     plan.job = reopen_if_input_is_missing(table_, store_, members_, settings_, plan.job);
     refuse_if_spent(plan.job);  // that is a later reading
     if (!sender.admit_only) plan.upload = upload_for(plan.job, sender.run).value();
+    // The only sender of a private run says it again with its commit.
+    if (plan.job.state() == pb::UPLOADING && plan.upload.rounding() > 0 && !is_private_run(sender.run))
+      mark_once(Mark::rounding(id, plan.upload.number(), plan.upload.rounding()));
     plan.takes_slabs = !sender.model && matrix_of.empty() && takes_slabs(plan.job, plan.upload);
     plan.resumed = earlier && upload_for(earlier.value(), sender.run);
     if (sender.model) plan.missing_model_parts = missing_model_parts(plan.job);
@@ -412,7 +415,9 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& la
   }
   const bool takes_readers = is_only_admitted && sender.was_admitted;
   const control::Users waiting = takes_readers ? job.shared_with() : control::Users();
+  const std::uint64_t latest_before = job.latest_upload();
   open_upload(job, sender.run, parts, sender.rereadable, [&](pb::Upload& upload) {
+    if (upload.number() > latest_before) upload.set_generation(members_.generation());
     set_origin(upload, {sender.origin, job.matrix_of(), sender.model});
     // Only in an issued run is an earlier sender known to be of the same attempt.
     if (!label.empty() || !is_issued_run(sender.run)) upload.set_label(label);
@@ -466,7 +471,7 @@ Status Uploads::abort(const std::string& id, std::uint64_t number) {
     for (const auto kind : {"matrix", "rhs"}) store_.reconsider(bucket_name(kind, id, number));
     const auto successor = std::ranges::find(job.uploads(), number, &pb::Upload::aborted);
     if (number != 0 && successor != job.uploads().end() && !is_chosen_run(successor->run()))
-      put_mark(store_, id, number, Mark::aborted);
+      Mark::aborted(id, number).put(store_);
   });
 }
 

@@ -99,7 +99,9 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   }
   if (submission.coding && submission.assembled)
     matrix.mutable_coding()->set_sent_bytes(matrix.coding().stored_bytes());
-  if (sealed.looks_rounded()) matrix.set_looks_rounded(true);
+  const bool brings_numbers = submission.matrix_parts || submission.shape.has_patch();
+  // It only makes the verdict look at the digits, which are stored. A record that went back may lack it.
+  if (sealed.looks_rounded() || (sealed.was_recalled() && brings_numbers)) matrix.set_looks_rounded(true);
   if (submission.options.has_entry_error()) matrix.set_entry_error(submission.options.entry_error());
   matrix.set_with_scales(submission.shape.has_scales);
   *job.mutable_rhs() = input.rhs;
@@ -201,7 +203,7 @@ void Uploads::note_other_version(const Admitted& to, const Part& part) {
   if (upload.has_coding() && part.index == coding.strips() * coding.bands()) return;  // the cut's place
   // The size tells a part from a cut that the record does not name yet.
   if (!store_.has_other_version({to.upload.bucket(), part.index, part.digest}, part.bytes.size())) return;
-  put_mark(store_, part.job_id, upload.number(), Mark::contradicted);
+  Mark::contradicted(part.job_id, upload.number()).put(store_);
   const pb::Job job = update_if_open(part.job_id, upload.number(), [&](pb::Job& latest) {
     change_upload(latest, upload.number(), [](pb::Upload& same) { same.set_contradicted(true); });
   });
@@ -266,7 +268,7 @@ Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Insta
 Result<Completion> Uploads::assemble(const std::string& id, const std::string& run) {
   return capture([&] {
     members_.quorum().check().value();
-    const pb::Job job = table_.get(id).value();
+    const pb::Job job = recall(table_.get(id).value(), run);
     const bool is_open = job.state() == pb::UPLOADING;
     if (!takes_parts(job) || (!is_open && (!job.matrix_of().empty() || job.matrix().has_coding())))
       return Completion();
@@ -368,7 +370,7 @@ pb::Job Uploads::seal_any(pb::Job job, Submission submission, bool just_opened) 
   }
   if (job.state() == pb::UPLOADING && !just_opened) {
     touch_now_and_then(id);
-    job = claims_.obtain(job);
+    job = claims_.obtain(recall(job, submission.run));
   }
   if (job.state() == pb::UPLOADING)
     job = submission.model ? seal_model(job, submission) : seal(job, submission);
@@ -418,6 +420,7 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
       const Completion whole = complete(open_job, upload);
       submission.matrix_parts = whole.digests, submission.coding = whole.coding, submission.assembled = true;
     }
+    if (submission.coding) check_has_one_cut(id, upload.number(), *submission.coding);
     // Its job has given back room that raw parts need. It asks again.
     if (!submission.coding && upload.coding().stored_bytes() > 0) {
       update_if_open(id, upload.number(), [&](pb::Job& job) {
@@ -441,7 +444,8 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
       stored = secure_input(store_, members_, submission, shared, store::Redundancy::full).value();
     }
     if (stored.has_parity) check_room_to_end(shape, members_, store_).value();
-    if (shape.has_patch() && upload.looks_rounded()) count_digits_of_patch(store_, submission, stored.matrix);
+    if (shape.has_patch() && (upload.looks_rounded() || upload.was_recalled()))
+      count_digits_of_patch(store_, submission, stored.matrix);
     return stored;
   });
   if (!secured) {
@@ -460,7 +464,8 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
     // If it lost its claim or let go of the shared matrix in between, what was checked may be gone.
     if (!control::holds_room(job.claim()) || job.claim().grants() != open_job.claim().grants() ||
         (shares && job.matrix_of() != submission.matrix_of) || (shape.has_patch() && !job.has_patch()) ||
-        (submission.model && job.matrix().bucket() != input.matrix.bucket())) {
+        (submission.model && job.matrix().bucket() != input.matrix.bucket()) ||
+        may_have_gone_back(upload_for(job, submission.run).value())) {
       throw Failure(begun_again(id));
     }
     if (submission.assembled && upload_for(job, submission.run)->contradicted())

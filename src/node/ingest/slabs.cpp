@@ -32,6 +32,13 @@ void check_count_of_slabs(const codec::Cut& cut) {
                       cut.slabs(), cut.n(), most));
 }
 
+// It lies among the raw parts, and only its size tells it from them.
+void check_is_no_part(const pb::Coding& coding, const MatrixParts& parts) {
+  const Index index = matrix::count_slabs(coding);
+  if (index >= parts.count() || parts.size(index) != coding.cut_size()) return;
+  throw Failure(error(Code::invalid, "the cut has the size of part {}; change the length of its key", index));
+}
+
 // Whoever knows the cut can forge a slab's Sum. So only its owner may make good what a matrix has lost. The
 // cut also names the job that brought it, and users do not learn each other's ids.
 bool has_own_matrix(const pb::Job& job) {
@@ -77,6 +84,7 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
     if (digests_.digest_of(bytes) != digest)
       throw Failure(error(Code::corrupt, "the cut does not have the digest given; send it again"));
     Admitted to = admit(of.job_id, of.run, parts.n, parts.dtype, of.asked_at, of.may_leave);
+    to = {recall(to.job, of.run), to.upload.number};
     check_has_own_matrix(to.job);
     if (to.job.state() != pb::UPLOADING && !to.listed.has_coding())
       throw Failure(error(Code::conflict, "job {} has its matrix in raw parts", of.job_id));
@@ -85,6 +93,9 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
     const auto learned = capture([&] { return matrix::learn_cut(store_, bytes, parts.n, parts.dtype); });
     if (!learned) throw Failure({Code::invalid, learned.error().message});
     check_count_of_slabs(*learned->cut);
+    if (!to.listed.has_coding()) check_is_no_part(learned->coding, parts);
+    if (!to.listed.has_coding() && (to.listed.was_recalled() || may_have_forgotten(to.listed)))
+      check_has_no_slabs(to);
 
     // It is stored before it is named, and with parity, since no slab can be read without it.
     if (!to.listed.has_coding() || to.listed.coding().cut_sha256() == digest) {
@@ -93,6 +104,7 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
     }
     if (!to.listed.has_coding()) {
       const auto name_first = [&](pb::Upload& upload) {
+        if (may_have_gone_back(upload)) throw Failure(begun_again(of.job_id));
         if (!upload.has_coding()) *upload.mutable_coding() = learned->coding;
       };
       const std::uint64_t number = to.upload.number;
@@ -102,6 +114,8 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
       if (to.listed.coding().cut_sha256() == digest)
         cut_relay_.announce(bytes, parts.n, parts.dtype, to.bucket("matrix"));
     }
+    if (to.job.state() == pb::UPLOADING)
+      mark_once(Mark::cut(of.job_id, to.upload.number, to.listed.coding()));
     const auto in_force = to.listed.coding().cut_sha256() == digest ? learned->cut : cut_in(to);
     surveys_.strips().watch(store_, to.bucket("matrix"), in_force);
     CutPlan plan{to.listed.coding().cut_sha256(), takers(members_),
@@ -131,10 +145,30 @@ Result<Buffer> Uploads::cut_of(const std::string& id, const std::string& run) {
 }
 
 // The slabs of an open upload are of no use without their cut, which a sender that resumes does not have.
+// The store's not_found speaks only for the live workers. That will do while all rows can be sent again.
 Error Uploads::without_cut(const Admitted& in, const Error& problem) {
   if (problem.code != Code::not_found) return {Code::unavailable, problem.message};
-  if (in.job.state() == pb::UPLOADING) probe("node.cut_lost"), abort(in.job.id(), in.upload.number).value();
-  return error(Code::not_found, "The cut of job {} is lost.", in.job.id());
+  const std::string& id = in.job.id();
+  const Error lost = error(Code::not_found, "The cut of job {} is lost.", id);
+  if (in.job.state() != pb::UPLOADING) return lost;
+  const auto may_go = [&, cut = matrix::cut_block(in.bucket("matrix"), in.listed.coding())] {
+    std::vector<std::string> everybody;
+    members_.refresh().value();
+    for (const Member& worker : members_.workers()) everybody.push_back(worker.name);
+    const auto holdings = store_.quorum_inventory(cut.bucket, everybody);
+    return holdings && std::ranges::count(holdings.value(), cut, &store::Holding::id) == 0;
+  };
+  // The record decides, since a sender that leaves may have joined after this reading.
+  const Admitted latest(table_.get(id).value(), in.upload.number);
+  if (!latest.listed.rereadable() && !may_go()) {
+    probe("node.cut_out_of_reach");
+    return error(Code::unavailable,
+                 "the cut of job {} is on none of the workers that answer; try again when "
+                 "the others are back",
+                 id);
+  }
+  probe("node.cut_lost"), abort(id, in.upload.number).value();
+  return lost;
 }
 
 std::shared_ptr<const codec::Cut> Uploads::cut_in(const Admitted& in) {
@@ -220,6 +254,7 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     const InClass in_class(class_of_upload(to.upload.parts, to.job));
     if (slab.index == cut->slabs() - 1) job::wait_while_held(slab.job_id, "last-slab", members_.self().name);
     check_bytes(slab, "A");
+    if (to.job.state() == pb::UPLOADING) mark_once(Mark::cut(slab.job_id, to.upload.number, upload.coding()));
 
     const std::vector<Member> workers = takers(members_);
     const auto chosen = std::ranges::find(workers, slab.home, &Member::name);

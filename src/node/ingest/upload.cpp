@@ -214,6 +214,7 @@ void abort_upload(pb::Job& job, std::uint64_t number) {
     upload.set_aborted(number);
     upload.clear_contradicted();
     upload.clear_coding();
+    upload.clear_was_recalled();
     upload.set_number(next_number(job));
   });
 }

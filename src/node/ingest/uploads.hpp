@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "node/ingest/earlier_runs.hpp"
 #include "node/ingest/greeter.hpp"
 #include "node/ingest/job_hints.hpp"
+#include "node/ingest/marks.hpp"
 #include "node/ingest/shares.hpp"
 #include "node/ingest/slab_check.hpp"
 #include "node/ingest/upload.hpp"
@@ -251,6 +253,14 @@ class Uploads {
   void hold_runs_to_quota(const pb::Job& job, const pb::Job& fresh, const std::string& run);
   void hold_to_quota(const Admitted& to, Bytes part_size);
 
+  bool may_have_gone_back(const pb::Upload& upload) const;
+  bool may_have_forgotten(const pb::Upload& upload) const;
+  // Returns the job as it then is.
+  pb::Job recall(const pb::Job& job, const std::string& run);
+  void mark_once(const Mark& mark);
+  void check_has_no_slabs(const Admitted& to);
+  void check_has_one_cut(const std::string& id, std::uint64_t upload, const pb::Coding& coding);
+
   bool takes_slabs(const pb::Job& job, const pb::Upload& upload) const;
   Admitted admit_slab(const Part& slab, const Digest& cut);
   void store_converted_slab(const UploadKey& upload, const Digest& cut, Index index, const codec::Sum& sum,
@@ -301,6 +311,7 @@ class Uploads {
   std::map<std::string, Instant> touched_;
   std::map<std::string, Instant> stalled_since_;
   std::map<std::string, Arrived> fractions_;
+  std::set<store::BlockId> marked_;
   Scope scope_;
   // Last, since their fibers use all the rest.
   Assembler assembler_;

@@ -124,6 +124,144 @@ TEST_F(CodedUpload, KeepsItsFirstCutForASenderThatResumes) {
   });
 }
 
+// The same strips and clusters, each in another order. So its slabs have the same sums and shapes.
+CodedMatrix reversed(const System& system, const codec::Cut& cut) {
+  const auto reverse = [](const codec::Order& order) {
+    std::vector<Index> members, sizes;
+    for (Index k = 0; k < order.clusters(); ++k) {
+      members.insert(members.end(), order.cluster(k).rbegin(), order.cluster(k).rend());
+      sizes.push_back(std::ssize(order.cluster(k)));
+    }
+    return codec::Order::of(std::move(members), sizes).value();
+  };
+  return {numbers_of(system), {cut.key(), cut.dtype(), {reverse(cut.rows()), reverse(cut.cols())}}};
+}
+
+class ForgottenCut : public CodedUpload {
+ protected:
+  void change_job(const std::function<void(pb::Job&)>& change) {
+    const auto write = [&](Worker& w) {
+      return w.table().update("job", [&](pb::Job& job) { return change(job), Status(); });
+    };
+    cluster.at("a1", write).value();
+  }
+
+  void send_and_forget() {
+    open(system);
+    const auto old = cluster.etcd.snapshot();
+    send(system, coded);
+    cluster.etcd.roll_back(old);
+    sleep_for(Seconds(60));
+    ASSERT_FALSE(cluster.at("a1", [](Worker& w) { return w.table().get("job"); })->uploads(0).has_coding());
+  }
+
+  const CodedMatrix twin = reversed(system, coded.cut());
+};
+
+TEST_F(ForgottenCut, StaysInForceThoughTheVotersGoBack) {
+  cluster.run([&] {
+    send_and_forget();
+    EXPECT_EQ(put_cut(system, twin.cut_bytes())->cut_sha256, coded.cut_sha256());
+    EXPECT_EQ(commit(system, twin).error().code, Code::corrupt);
+    EXPECT_TRUE(commit(system, coded)->matrix().looks_rounded());  // for all that the record knows
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST_F(ForgottenCut, IsRecalledByACommit) {
+  cluster.run([&] {
+    send_and_forget();
+    EXPECT_TRUE(commit(system, coded));
+  });
+}
+
+TEST_F(ForgottenCut, ThatWasNeverMarkedLeavesOnlyRawParts) {
+  cluster.run([&] {
+    send_and_forget();
+    const auto unmark = [&](Worker& w) {
+      const std::string bucket = bucket_name("mark", "job", w.table().get("job")->uploads(0).number());
+      return w.store().erase(w.store().inventory(bucket)->at(0).id), Status();
+    };
+    cluster.at("a1", unmark).value(), sleep_for(Seconds(2));
+    for (int tries = 0; tries < 2; ++tries) {
+      const Result<CutPlan> plan = put_cut(system, twin.cut_bytes());
+      EXPECT_TRUE(!plan && plan.error().code == Code::conflict);
+    }
+    cluster.upload("a1", system).value();
+    EXPECT_TRUE(cluster.commit("a1", system));
+  });
+}
+
+TEST_F(ForgottenCut, SpoilsItsUploadIfAnotherHasBeenNamedRegardless) {
+  cluster.run([&] {
+    send(system, coded);
+    change_job([&](pb::Job& job) {
+      job.mutable_uploads(0)->mutable_coding()->set_cut_sha256(twin.cut_sha256()),
+          job.mutable_uploads(0)->mutable_coding()->set_cut_size(twin.cut_bytes().size());
+    });
+    put_cut(system, twin.cut_bytes()).value();
+    const Result<pb::Job> job = commit(system, twin);
+    ASSERT_TRUE(!job && job.error().code == Code::corrupt);
+    send(system, twin), commit(system, twin).value();
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST(UnboundJob, KeepsTheCutOfItsSlabs) {
+  world::World(1).run([] {
+    pb::Job job;
+    job.add_uploads()->set_number(1);
+    job.mutable_matrix()->mutable_coding()->set_cut_sha256("cut");
+    job.mutable_matrix()->mutable_coding()->set_sum("sum");
+    control::unbind(job);
+    EXPECT_EQ(job.uploads(0).coding().cut_sha256(), "cut");
+    EXPECT_EQ(job.uploads(0).coding().sum(), "");
+  });
+}
+
+TEST_F(CodedUpload, ThatIsFlushedIsAbortedOnlyIfEveryWorkerLacksItsCut) {
+  cluster.run([&] {
+    send(system, coded);
+    const auto number = [&] {
+      return cluster.at("a1", [](Worker& w) { return w.table().get("job"); })->uploads(0).number();
+    };
+    const auto cut_of = [&](Worker& w) { return w.uploads().cut_of("job", system.submission.run); };
+    const std::uint64_t first = number();
+    const store::BlockId cut = blocks().back().id;
+    cluster.world.node("d1").crash();
+    cluster.at("a1", [&](Worker& w) { return w.store().erase(cut), Status(); }).value();
+    sleep_for(Seconds(2));
+    cluster.world.node("a2").crash(), cluster.world.node("a2").restart();  // which forgets the cut
+    sleep_for(Seconds(20));
+    EXPECT_EQ(cluster.once_at("a2", cut_of).error().code, Code::unavailable);
+    ASSERT_EQ(number(), first);
+
+    cluster.world.node("d1").restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+    cluster.at("a1", [&](Worker& w) { return w.store().erase(cut), Status(); }).value();
+    sleep_for(Seconds(2));
+    EXPECT_EQ(cluster.at("a2", cut_of).error().code, Code::not_found);
+    EXPECT_NE(number(), first);
+  });
+}
+
+TEST_F(CodedUpload, RefusesACutThatCouldPassForARawPart) {
+  cluster.run([&] {
+    const MatrixParts parts{9};
+    const auto with_key = [](const std::string& key) {
+      return codec::Cut(key, pb::FLOAT64, {codec::Order::natural(9), codec::Order::natural(9)}).encode();
+    };
+    ASSERT_GT(parts.count(), 1);
+    const std::string cut = with_key(std::string(parts.size(1) - with_key("").size(), '\xff'));
+    const auto put = [&](Worker& w) {
+      w.uploads().create("small", {9}).value();
+      return w.uploads().put_cut({"small", parts}, sha256(cut), Buffer::copy_of(cut));
+    };
+    const Result<CutPlan> plan = cluster.at("a1", put);
+    EXPECT_TRUE(!plan && plan.error().code == Code::invalid);
+  });
+}
+
 TEST_F(CodedUpload, ConfirmsNoSlabThatItCannotReadOrThatHasOtherNumbers) {
   cluster.run([&] {
     open(system), put_cut(system, coded.cut_bytes()).value();

@@ -86,6 +86,23 @@ TEST_F(SpoiledRuns, ThatWereAbortedGiveNoRowsThoughTheVotersForgetThat) {
   });
 }
 
+TEST_F(SpoiledRuns, KeepTheRoundingOfASenderThatTheVotersForget) {
+  cluster.run([&] {
+    cluster.upload("a1", first).value();
+    const auto old = cluster.etcd.snapshot();
+    const auto join = [&](Worker& worker) {
+      return worker.uploads().create("job", {160}, {}, {}, {},
+                                     {.run = run_called("run"), .rounding = 0x1p-23});
+    };
+    cluster.at("b1", join).value();
+    cluster.etcd.roll_back(old);
+    sleep_for(Seconds(60));
+    const pb::Job job = cluster.commit("a1", first).value();
+    EXPECT_EQ(job.matrix().rounding(), 0x1p-23);
+    EXPECT_TRUE(job.matrix().looks_rounded());
+  });
+}
+
 TEST(Drains, ThatTheWorkersHaveNotConfirmedAreNotReportedAsDone) {
   Cluster cluster(1);
   cluster.run([&] {
