@@ -37,6 +37,12 @@ Status Decoder::decode(std::string_view coded, Tile into, Index most_rows) {
   });
 }
 
+Status Decoder::check(std::string_view coded, Tile into) {
+  checks_errors_ = true;
+  const Status decoded = decode(coded, into);
+  return checks_errors_ = false, decoded;
+}
+
 Status Decoder::for_each_piece(std::string_view coded, Shape shape, const Serves& serves,
                                const PieceVisitor& visit) {
   return capture([&] {
@@ -97,7 +103,8 @@ void Decoder::walk(ByteReader& tree, const Piece& piece, const Visit& visit) {
 
 void Decoder::decode_leaf(ByteReader& rest, const Factors* factors, Tile into, Index rows) {
   if (factors == nullptr) return plain_.read(rest, into);
-  integers_.start(rest), residual_.read(integers_, *factors, into.block(0, 0, rows, into.shape.cols));
+  integers_.start(rest),
+      residual_.read(integers_, *factors, into.block(0, 0, rows, into.shape.cols), checks_errors_);
   if (rows == into.shape.rows) integers_.finish();
 }
 

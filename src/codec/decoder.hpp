@@ -42,6 +42,9 @@ class Decoder {
   // anything, and so do its rows after the first `most_rows`, which are not checked.
   Status decode(std::string_view coded, Tile into, Index most_rows = kLongestSide);
 
+  // Likewise, and it also fails if some factors are further from their numbers than they state.
+  Status check(std::string_view coded, Tile into);
+
   // Shows each leaf but those of zeros. Where factors serve, their residual is neither decoded nor checked.
   Status for_each_piece(std::string_view coded, Shape shape, const Serves& serves, const PieceVisitor& visit);
 
@@ -60,6 +63,7 @@ class Decoder {
   PlainReader plain_;
   Factors factors_;
   Scratch<double> part_;
+  bool checks_errors_ = false;
 };
 
 }  // namespace farsolve::codec

@@ -23,8 +23,8 @@ struct Factors {
   Index rank = 0;
   Scales scales;
   std::vector<double> left, right;  // the vectors u and v, one after another
-  // No number is further from its prediction than 2^(log_error + its row's scale + its column's). Only the
-  // encoder vouches for that, so nothing but time may depend on it.
+  // No number is further from its prediction than 2^(log_error + its row's scale + its column's). Only
+  // Decoder::check() finds out whether that is true.
   std::int8_t log_error = kUnknownError;
 
   Index u_numbers() const { return shape.rows * shape.parts; }

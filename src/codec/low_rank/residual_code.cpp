@@ -10,6 +10,7 @@ namespace {
 constexpr int kSpareBitsBits = 6, kExponentBits = 11, kLevelBits = 12;
 constexpr int kLevelShift = 16 - kLevelBits;  // a level is written in quarters of a bit
 constexpr int kMostSpareBits = 40;
+constexpr int kMostCancelledBits = 16;
 
 // The order before it is clamped, in 64ths.
 [[gnu::always_inline]] inline Small expected_size(Small level, Small offset, Small exponent) {
@@ -63,6 +64,15 @@ FARSOLVE_VECTORIZED Word largest_error(const double* x, const double* predicted,
   return Word(largest) << 32;
 }
 
+// To 20 bits, likewise.
+FARSOLVE_VECTORIZED double largest_size(const double* x, Index count) {
+  std::int32_t largest = 0;
+#pragma omp simd reduction(max : largest)
+  for (Index j = 0; j < count; ++j)
+    largest = std::max(largest, std::int32_t(bits_of(x[j]) >> 32) & 0x7fffffff);
+  return std::bit_cast<double>(Word(largest) << 32);
+}
+
 // Numbers that were widened from float32 have 29.
 int spare_bits_of(ConstTile tile) {
   Word used = Word(1) << kMostSpareBits;
@@ -79,15 +89,12 @@ bool ResidualCode::write(ConstTile tile, const Factors& factors, double noise, b
   least_exponent_ = has_zeros ? std::clamp(int(noise) + kExponentBias + 5, 0, 2047) : 0;
   to.put_bits(spare_bits_, kSpareBitsBits), to.put_bits(least_exponent_, kExponentBits);
   start(factors);
-  double* const col_weights = col_weights_.reserve(row_.count);
-  for (Index j = 0; j < row_.count; ++j) col_weights[j] = two_to(-col_scales_.data()[j]);
-  largest_error_ = 0;
+  start_measuring();
   const int usual_size = int(noise) + kExponentBias + kFractionBits - spare_bits_;
   for (Index i = 0; i < tile.shape.rows && !to.is_over_budget(); ++i) {
     const PredictedRow predicted = predict(factors, tile, i);
     kernels_.differences(predicted, tile[i], row_.integers);
-    largest_error_ = std::max(largest_error_, largest_error(tile[i], predicted.numbers, col_weights,
-                                                            two_to(-factors.scales.rows[i]), row_.count));
+    measure(tile[i], predicted.numbers, factors.scales.rows[i]);
     kernels_.lengths(row_.integers, row_.padded, row_.lengths);
     const Small guess = Small((usual_size + factors.scales.rows[i]) << kSizeShift);
     const auto best = level_of(predicted.exponents, offsets_.data(), row_.lengths, guess, row_.padded);
@@ -108,11 +115,13 @@ std::int8_t ResidualCode::log_error() const {
   return std::int8_t(std::clamp<int>(over_it, -kUnknownError, kUnknownError));
 }
 
-void ResidualCode::read(IntegerReader& from, const Factors& factors, Tile tile) {
+void ResidualCode::read(IntegerReader& from, const Factors& factors, Tile tile, bool checks_error) {
   spare_bits_ = int(from.get_bits(kSpareBitsBits));
   expect(spare_bits_ <= kMostSpareBits, "its numbers have some digits");
   least_exponent_ = int(from.get_bits(kExponentBits));
   start(factors);
+  checks_error &= factors.log_error != kUnknownError;
+  if (checks_error) start_measuring();
   for (Index i = 0; i < tile.shape.rows; ++i) {
     const PredictedRow predicted = predict(factors, tile, i);
     if (from.get_bits(1) == 0) {
@@ -124,7 +133,35 @@ void ResidualCode::read(IntegerReader& from, const Factors& factors, Tile tile) 
       learn_offsets(predicted.exponents, row_.symbols, level, i, row_.padded, offsets_.data());
     }
     kernels_.restore(predicted, row_.integers, tile[i]);
+    if (checks_error) measure(tile[i], predicted.numbers, factors.scales.rows[i]);
   }
+  if (checks_error) check_error(factors, tile);
+}
+
+void ResidualCode::start_measuring() {
+  double* const col_weights = col_weights_.reserve(row_.count);
+  for (Index j = 0; j < row_.count; ++j) col_weights[j] = two_to(-col_scales_.data()[j]);
+  largest_error_ = 0;
+}
+
+void ResidualCode::measure(const double* numbers, const double* predicted, int row_scale) {
+  largest_error_ = std::max(
+      largest_error_, largest_error(numbers, predicted, col_weights_.data(), two_to(-row_scale), row_.count));
+}
+
+// Huge terms that cancel can swallow another in the prediction, and not in a product that takes the terms in
+// another order. So their rounding must be small beside the stated error, or no worse than the entries' own.
+void ResidualCode::check_error(const Factors& factors, ConstTile tile) {
+  expect(largest_error_ <= bits_of(two_to(factors.log_error)), "its factors are as close as it states");
+  double terms = 0;
+  for (Index l = 0; l < factors.rank; ++l)
+    terms += largest_size(factors.u(l), factors.u_numbers()) * largest_size(factors.v(l), row_.count);
+  const double least_size = terms * two_to(-kMostCancelledBits);
+  if (least_size <= two_to(factors.log_error + kFractionBits)) return;
+  const double* const zeros = zeros_.zeros(row_.count);
+  for (Index i = 0; i < tile.shape.rows && largest_error_ < bits_of(least_size); ++i)
+    measure(tile[i], zeros, factors.scales.rows[i]);
+  expect(largest_error_ >= bits_of(least_size), "its terms do not cancel each other");
 }
 
 void ResidualCode::start(const Factors& factors) {

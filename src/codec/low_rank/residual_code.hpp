@@ -17,11 +17,14 @@ class ResidualCode {
   bool write(ConstTile tile, const Factors& factors, double noise, bool has_zeros, IntegerWriter& to);
   // Of what was written last. See Factors::log_error.
   std::int8_t log_error() const;
-  // Throws Failure.
-  void read(IntegerReader& from, const Factors& factors, Tile tile);
+  // Throws Failure. If it `checks_error`, also if the factors are further from the tile than they state.
+  void read(IntegerReader& from, const Factors& factors, Tile tile, bool checks_error = false);
 
  private:
   void start(const Factors& factors);
+  void start_measuring();
+  void measure(const double* numbers, const double* predicted, int row_scale);
+  void check_error(const Factors& factors, ConstTile tile);
   PredictedRow predict(const Factors& factors, ConstTile tile, Index i);
 
   const Kernels& kernels_;
@@ -30,7 +33,7 @@ class ResidualCode {
   int spare_bits_ = 0;
   int least_exponent_ = 0;  // of a prediction that is not zero: biased, and before the scales
   Word largest_error_ = 0;  // its bits, before the scales
-  Scratch<double> col_weights_;
+  Scratch<double> col_weights_, zeros_;
   Scratch<Small> col_scales_, offsets_, exponents_;
 };
 

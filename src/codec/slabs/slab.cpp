@@ -73,6 +73,15 @@ Status Slab::decode(const Visit& visit, Index most_rows) const {
   });
 }
 
+Status Slab::check(const Visit& visit) const {
+  return for_each_tile(tiles_, strip_, [&](Workbench& bench, const CodedTile& tile) {
+    const Tile numbers{bench.numbers.reserve(tile.shape.numbers()), tile.shape, tile.shape.row_numbers()};
+    const Status checked = bench.decoder.check(tile.bytes, numbers);
+    if (checked) visit(cut_->rows().cluster(strip_), cut_->cols().cluster(tile.cluster), numbers);
+    return checked;
+  });
+}
+
 Status Slab::for_each_piece(const ServesIn& serves, const VisitPiece& visit) const {
   return for_each_tile(tiles_, strip_, [&](Workbench& bench, const CodedTile& tile) {
     const Serves serves_here = std::bind_front(std::cref(serves), tile.cluster);

@@ -35,6 +35,8 @@ class Slab {
   // it decodes and shows only so many of the first rows.
   using Visit = std::function<void(std::span<const Index> rows, std::span<const Index> cols, ConstTile tile)>;
   Status decode(const Visit& visit, Index most_rows = kLongestSide) const;
+  // Likewise, but see Decoder::check().
+  Status check(const Visit& visit) const;
   // Likewise, but see Decoder::for_each_piece().
   using VisitPiece =
       std::function<void(Index cluster, const Piece&, const Factors*, std::span<const double>)>;

@@ -140,6 +140,23 @@ TEST(CodecFormat, OneStrayEntryShowsInTheStatedError) {
   EXPECT_EQ(Decoder().factors(sample("real"))->at(0).factors->log_error, kUnknownError);
 }
 
+TEST(CodecFormat, ACheckPassesWhatTheEncoderStatesAndNothingSmaller) {
+  Random random(3);
+  Encoder encoder;
+  Decoder decoder;
+  for (int trial = 0; trial < 300; ++trial) {
+    OwnedTile tile = awkward_tile(random, 150);
+    const std::string coded(encoder.encode(tile.tile(), trial % 2 ? Effort::plain : Effort::polished));
+    ASSERT_TRUE(decoder.check(coded, tile.tile())) << trial;
+  }
+  OwnedTile tile = smooth_tile({200, 230, 1}, random);
+  std::string coded(encoder.encode(tile.tile()));
+  ASSERT_TRUE(decoder.check(coded, tile.tile()));
+  coded[outline_of(coded)->factors_end - 1] -= 2;
+  EXPECT_TRUE(decoder.decode(coded, tile.tile()));
+  EXPECT_FALSE(decoder.check(coded, tile.tile()));
+}
+
 TEST(CodecFormat, LeavesTellTheirPlaces) {
   const std::vector<Leaf> quarters = Decoder().factors(sample("quarters")).value();
   ASSERT_EQ(quarters.size(), 4);
