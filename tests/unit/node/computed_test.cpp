@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "control/etcd/keys.hpp"
+#include "control/jobs/job_record.hpp"
 #include "core/api/model.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
@@ -366,6 +367,22 @@ TEST_F(Computed, ALoadCaseIsRefusedIfARowChangesWithAllProcessors) {
     submit_load_case("case");
     EXPECT_EQ(ending("case").state(), pb::FAILED);
     EXPECT_THAT(ending("case").reason(), HasSubstr("Submit the model again"));
+  });
+}
+
+TEST_F(Computed, ALoadCaseIsRefusedIfItsModelWasSolvedWithoutADigest) {
+  cluster.run([&] {
+    submit().value(), expect_solved();
+    const auto as_in_format_3 = [](Worker& w) {
+      return control::rewrite_job(w.table().etcd(), "job", {}, [](control::Draft& draft) {
+        draft.overrules = true;
+        draft.job->clear_entries(), draft.job->mutable_accuracy()->clear_judged_entry_error();
+      });
+    };
+    cluster.at("a1", as_in_format_3).value();
+    submit_load_case("case");
+    EXPECT_EQ(ending("case").state(), pb::FAILED);
+    EXPECT_THAT(ending("case").reason(), HasSubstr("kept no digest"));
   });
 }
 

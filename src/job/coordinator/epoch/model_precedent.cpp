@@ -14,7 +14,13 @@ Index parts_of(const pb::Job& job) { return ceil_div(job.n(), job.matrix().rows_
 }  // namespace
 
 void ModelReferee::hold_to(const pb::Job& solved) {
-  if (solved.has_entries()) precedent_ = solved.entries();
+  if (solved.has_entries()) return void(precedent_ = solved.entries());
+  // Up to data format 3, neither the entries nor the error that the verdict judged were recorded.
+  const pb::Accuracy& accuracy = solved.accuracy();
+  if (!solved.matrix().has_computed() || accuracy.judged_entry_error() > 0) return;
+  failure_ =
+      "this model was solved by a release that kept no digest of its entries, so nothing shows that it gives "
+      "the same ones now. Submit the model again, as a new job";
 }
 
 void ModelReferee::look_at_lenders(const pb::Job& job) {
