@@ -71,6 +71,15 @@ def test_a_few_rounded_rows_of_a_patch_do_not_decide_x() -> None:
     assert state_of(base.submit(b, rows=([0, 1, 2], a[:3].round(6)))) == "failed"
 
 
+@pytest.mark.parametrize("n, exact", [(40, 10), (600, 120)])
+def test_exact_lines_of_a_patch_do_not_hide_its_rounded_columns(n: int, exact: int) -> None:
+    a = ill_conditioned(n)
+    base = farsolve.submit(a, b := a.sum(axis=1))
+    rows, cols = np.arange(exact), np.arange(n - 5, n)
+    assert state_of(base.submit(b, rows=(rows, a[rows]), cols=(cols, a[:, cols]))) == "solved"
+    assert state_of(base.submit(b, rows=(rows, a[rows]), cols=(cols, a[:, cols].round(7)))) == "failed"
+
+
 def test_an_exact_row_does_not_hide_the_rounding_of_the_others() -> None:
     a, b = floating(80), np.eye(80)[0]
     base = farsolve.submit(np.trunc(a * 1e4) / 1e4, b)

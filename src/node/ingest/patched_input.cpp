@@ -32,6 +32,13 @@ std::set<std::string> lenders_after(const pb::Job& base, const std::string& id) 
   return lenders;
 }
 
+// At most so many of 0 to count - 1, with the first and the last.
+std::vector<Index> spread_over(Index count, Index most) {
+  std::vector<Index> some(std::min(count, most));
+  for (Index i = 1; i < std::ssize(some); ++i) some[i] = i * (count - 1) / (std::ssize(some) - 1);
+  return some;
+}
+
 }  // namespace
 
 Status check_fits_base(const Shape& shape, const pb::Job& base) {
@@ -79,16 +86,30 @@ pb::StoredMatrix patched_matrix(store::Store& store, const Submission& submissio
   return made;
 }
 
+// Its rows and its columns may each have been printed, and so may only some of either.
 void count_digits_of_patch(store::Store& store, const Submission& submission, pb::StoredMatrix& patched) {
-  constexpr std::size_t kMostNumbers = 1 << 16;
+  constexpr Index kStretch = 1 << 16, kMostParts = 4, kMostStretchesOfPart = 4;
   if (submission.patch_parts.empty()) return;
-  const std::string bucket = matrix::listing_block(patched, *patched.patched().patches().rbegin()).bucket;
-  const Result<Buffer> part = store.get({bucket, 0, submission.patch_parts.front()});
-  if (!part) throw Failure({Code::unavailable, part.error().message});
-  const auto numbers = part->as<const double>();
-  const double shown =
-      numeric::rounding_of_entries(numbers.first(std::min(numbers.size(), kMostNumbers))).of_most;
-  patched.set_rounding(std::max(patched.rounding(), shown));
+  const pb::MatrixPatch& patch = *patched.patched().patches().rbegin();
+  const std::string bucket = matrix::listing_block(patched, patch).bucket;
+  const PatchParts parts = parts_of(patch, patched.dtype());
+  for (const PatchParts::Side& side : {parts.of_rows(), parts.of_cols()}) {
+    for (const Index k : spread_over(side.end_part() - side.first_part, kMostParts)) {
+      const Index index = side.first_part + k;
+      const Result<Buffer> part = store.get({bucket, index, submission.patch_parts.at(index)});
+      if (!part) throw Failure({Code::unavailable, part.error().message});
+      const auto numbers = part->as<const double>();
+      const Index count = std::ssize(numbers), stretches = ceil_div(count, kStretch);
+      double shown = patched.rounding();
+      offload(Lane::io, [&] {
+        for (const Index i : spread_over(stretches, kMostStretchesOfPart)) {
+          const auto some = numbers.subspan(i * count / stretches, count / stretches);
+          shown = std::max(shown, numeric::rounding_of_entries(some).of_most);
+        }
+      });
+      patched.set_rounding(shown);
+    }
+  }
 }
 
 Buffer listing_of(const Submission& submission) {
