@@ -109,6 +109,10 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
     if (!record.has_job() || has_ended(job.state())) return Retention::drop;
     return is_of_dropped_upload(bucket, job) ? Retention::cache : Retention::keep;
   }
+  // The proof of a coded matrix whose commit did not succeed.
+  if (bucket.kind == "result" && bucket.upload != 0 && job.state() != pb::DELETED &&
+      is_of_dropped_upload(bucket, job))
+    return Retention::cache;
   const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch" || bucket.kind == "replies";
   if (saves_work && job.state() == pb::RUNNING && job.progress().result_lacks_room()) return Retention::cache;
   if (record.has_job() && !has_ended(job.state())) return Retention::keep;

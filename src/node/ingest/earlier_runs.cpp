@@ -7,6 +7,7 @@
 #include "core/api/job_id.hpp"
 #include "core/api/short_disks.hpp"
 #include "core/probe.hpp"
+#include "node/ingest/marks.hpp"
 #include "node/ingest/upload.hpp"
 #include "node/room/claims.hpp"
 
@@ -78,6 +79,7 @@ void EarlierRuns::end_if(const std::string& id, const std::function<bool(const p
   table_.update(id, end_one).value();
   if (!ended) return;
   for (const auto kind : {"matrix", "rhs"}) store_.reconsider(bucket_name(kind, id, *ended));
+  Mark::aborted(id, *ended).put(store_);
 }
 
 }  // namespace farsolve::node

@@ -13,6 +13,7 @@
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/pieces/homes.hpp"
+#include "node/saving/spare_forms.hpp"
 #include "numeric/last_digits.hpp"
 
 namespace farsolve::node {
@@ -280,6 +281,7 @@ store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, cons
   const pb::Job& job = to.job;
   const store::BlockId block{bucket_of(job, kind, to.upload.number), part.index, part.digest};
   if (job.state() != pb::UPLOADING && !known_input_.may_have(job, block)) throw Failure(taken(part.job_id));
+  if (overfull_.contains(job.id())) count_again(job);
 
   const store::Redundancy redundancy = redundancy_for(job, kind, to.upload.number);
   const auto receipt = store_.put(block, part.bytes, home.site, home.worker, redundancy,
@@ -389,16 +391,45 @@ bool Uploads::drop_other_uploads(const pb::Job& job, std::uint64_t upload) {
   return true;
 }
 
+// It can be sent many codings of a slab, and any parts at all while its manifest is lost. Its next commit
+// erases the latter.
+void Uploads::count_again(const pb::Job& job) {
+  overfull_.erase(job.id());
+  if (job.state() == pb::UPLOADING || job.matrix().has_computed()) return;
+  const Shape shape = shape_of(job);
+  const Bytes charged = std::max(kLeastPartSize, shape.matrix_size() + shape.patch().total_size());
+  const Bytes least_weight = charged / (kMostSmallParts + charged / kLeastPartSize);
+  std::vector<std::string> buckets{job.matrix().bucket()};
+  if (job.has_patch() && !job.uploads().empty())
+    buckets.push_back(bucket_of(job, "patch", job.uploads(0).number()));
+  Bytes stored = 0;
+  for (const std::string& bucket : buckets) {
+    const auto holdings = store_.inventory(bucket, store::Redundancy::full, store::Pin::no);
+    if (!holdings) return;
+    for (const store::Holding& holding : shed_spare_forms(store_, holdings.value(), charged))
+      stored += std::max(holding.size, least_weight);
+  }
+  // A cut may have a few hundred slabs, however small the matrix is.
+  const Index slabs = job.matrix().has_coding() ? matrix::count_slabs(job.matrix().coding()) : 0;
+  if (stored <= kMostPerCharge * charged + slabs * least_weight) return;
+  overfull_.insert(job.id());
+  probe("node.excess_parts_refused");
+  throw Failure(error(Code::over_quota, "job {} has been sent over {} times its matrix, and takes no more",
+                      job.id(), kMostPerCharge));
+}
+
 // A job is charged for one matrix, and can store more: in several uploads, or as versions of one part.
 // Counting asks every worker, so it is done at random, a few times for each charge's worth of parts.
 void Uploads::hold_to_quota(const Admitted& to, Bytes part_size) {
   const pb::Job& job = to.job;
-  const Bytes charged = control::charge_of(job).stored_bytes();
+  const bool is_open = job.state() == pb::UPLOADING;
+  const Bytes charged = is_open ? control::charge_of(job).stored_bytes() : shape_of(job).matrix_size();
   const pb::User owner = table_.owner(job.id());
-  if (job.state() != pb::UPLOADING || owner.max_stored_bytes() == 0 || charged == 0) return;
+  if (owner.max_stored_bytes() == 0 || charged == 0) return;
   const Bytes least_weight = charged / (kMostSmallParts + charged / kLeastPartSize);
   const Bytes weight = std::max(part_size, least_weight);
   if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * weight) return;
+  if (!is_open) return count_again(job);
   // The smallest pieces are mostly headers. All of a user's jobs together are spared at most one quota of
   // those.
   const Bytes spared =

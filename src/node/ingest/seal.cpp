@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "control/jobs/binding.hpp"
+#include "control/jobs/flushed_rows.hpp"
 #include "control/jobs/lineage.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/readers.hpp"
@@ -43,6 +44,10 @@ Error contradicted(const std::string& id, const pb::Upload& upload) {
       "the run {} of job {} has uploaded some rows twice, with different numbers; a run has one matrix, "
       "so upload all of it in a new one: {}",
       upload.run(), id, how_to_get_a_run(id));
+}
+
+bool may_have_both_forms(const pb::Upload& upload) {
+  return upload.has_coding() && control::is_flushed(upload);
 }
 
 // Of a load case: the matrix is gone, or it may not be pinned.
@@ -209,6 +214,26 @@ void Uploads::note_other_version(const Admitted& to, const Part& part) {
   });
   if (job.state() != pb::UPLOADING && listed_upload(job, upload.number()))
     throw Failure(refuse_other_numbers(job, upload.run()));
+}
+
+// No worker can see that a slab contradicts a raw part, as it does two versions of one form. Only a commit's
+// look at all parts can. So that says in the record when it begins, and a sender that finishes spoils it.
+// Returns what the record must still say when the commit is written.
+std::optional<Index> Uploads::begin_look(const std::string& id, const pb::Upload& upload) {
+  if (!may_have_both_forms(upload)) return std::nullopt;
+  const auto begin = [](pb::Upload& same) { same.set_looks(same.looks() | 1); };
+  const pb::Job job = update_if_open(id, upload.number(),
+                                     [&](pb::Job& open) { change_upload(open, upload.number(), begin); });
+  return Admitted(job, upload.number()).listed.looks();
+}
+
+pb::Job Uploads::spoil_look(const pb::Job& job, const std::string& run) {
+  const auto upload = upload_for(job, run);
+  if (job.state() != pb::UPLOADING || !upload || upload->looks() % 2 == 0) return job;
+  probe("node.look_spoiled");
+  const auto spoil = [](pb::Upload& same) { same.set_looks(same.looks() + same.looks() % 2); };
+  return update_if_open(job.id(), upload->number(),
+                        [&](pb::Job& open) { change_upload(open, upload->number(), spoil); });
 }
 
 // Each of the three waits for the workers that pause, so they wait together.
@@ -415,8 +440,13 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   committed.set_parity_granted(submission.options.keep_s() > 0);
   committed.set_pins(submission.options.keep_s() > 0);
   claims_.check_growth(open_job, committed);
+  std::optional<Index> look;
   const auto secured = capture([&] {
+    // An earlier request has looked, and slabs may have come since.
+    if (submission.assembled && !submission.coding && may_have_both_forms(upload))
+      submission.matrix_parts.reset();
     if (!shares && !submission.matrix_parts && !submission.model) {
+      look = begin_look(id, upload);
       const Completion whole = complete(open_job, upload);
       submission.matrix_parts = whole.digests, submission.coding = whole.coding, submission.assembled = true;
     }
@@ -444,6 +474,7 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
       stored = secure_input(store_, members_, submission, shared, store::Redundancy::full).value();
     }
     if (stored.has_parity) check_room_to_end(shape, members_, store_).value();
+    if (stored.has_parity && submission.coding) store_proof(rpc_, members_, store_, stored.matrix, shape.n);
     if (shape.has_patch() && (upload.looks_rounded() || upload.was_recalled()))
       count_digits_of_patch(store_, submission, stored.matrix);
     return stored;
@@ -468,8 +499,11 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
         may_have_gone_back(upload_for(job, submission.run).value())) {
       throw Failure(begun_again(id));
     }
-    if (submission.assembled && upload_for(job, submission.run)->contradicted())
-      throw Failure(contradicted(id, upload));
+    if (const pb::Upload latest = upload_for(job, submission.run).value(); submission.assembled) {
+      if (latest.contradicted()) throw Failure(contradicted(id, upload));
+      if (may_have_both_forms(latest) && look != latest.looks())
+        throw Failure(error(Code::unavailable, "a sender of job {} has finished during its commit", id));
+    }
     enqueue(job, submission, input);
     if (job.has_affinity() || !team.empty()) assign(job.mutable_affinity()->mutable_team(), team);
     job.set_too_large_for_dense(too_large_for_dense);
@@ -528,7 +562,7 @@ pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
   if (Bytes sent = 0; is_due && control::awaits_acknowledgement(job)) {
     if (!control::has_ended(job.state())) claims_.check_room_to_run(job);
     const auto secured =
-        capture([&] { return secure_and_acknowledge(table_, store_, members_, records_, job, sent); });
+        capture([&] { return secure_and_acknowledge(rpc_, table_, store_, members_, records_, job, sent); });
     if (!secured && takes_parts(reopen_if_input_is_missing(table_, store_, members_, settings_, job)))
       throw Failure({Code::corrupt, secured.error().message});
     job = secured.value();
@@ -566,7 +600,7 @@ Result<pb::Job> Uploads::compare(const RunOfJob& of, const pb::Share& share) {
   return capture([&] {
     if (of.cut.empty()) check_share(share, of.parts);
     members_.quorum().check().value();
-    const pb::Job job = table_.get(of.job_id).value();
+    const pb::Job job = spoil_look(table_.get(of.job_id).value(), of.run);
     refuse_if_spent(job);
     if (job.state() == pb::UPLOADING) return job;
     const auto agrees = capture([&] {

@@ -4,6 +4,7 @@
 // apart, the commit says which it means, and the others are its strays.
 
 #include "control/jobs/matrix_use.hpp"
+#include "control/jobs/provisional.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
@@ -48,6 +49,17 @@ bool has_own_matrix(const pb::Job& job) {
 void check_has_own_matrix(const pb::Job& job) {
   if (has_own_matrix(job)) return;
   throw Failure(error(Code::conflict, "job {} has another user's matrix, and takes no slabs", job.id()));
+}
+
+// Then storing it would only take room that nobody is charged for.
+bool is_saved_in_another_form(store::Store& store, const store::BlockId& slab) {
+  const std::vector<store::BlockId> others = store.other_forms_of(slab);
+  const auto has_one = [&](const std::vector<store::Holding>& holdings) {
+    return std::ranges::any_of(holdings, [&](const store::Holding& holding) {
+      return holding.protected_fully && std::ranges::count(others, holding.id) > 0;
+    });
+  };
+  return !others.empty() && has_one(store.glimpse(slab.bucket).holdings);
 }
 
 std::vector<Index> homes_of_strips(const Directory& directory, const std::string& bucket,
@@ -136,10 +148,14 @@ Result<Buffer> Uploads::cut_of(const std::string& id, const std::string& run) {
     const Admitted in(job, upload_for(job, run)->number());
     if (!in.listed.has_coding())
       throw Failure(error(Code::not_found, "The upload of job {} has no cut.", id));
-    const auto bytes = capture([&] {
-      return matrix::read_cut_bytes(store_, in.bucket("matrix"), in.listed.coding(), in.listed.n(),
-                                    in.listed.dtype());
-    });
+    const auto read_from = [&](const std::string& bucket) {
+      return capture([&] {
+        return matrix::read_cut_bytes(store_, bucket, in.listed.coding(), in.listed.n(), in.listed.dtype());
+      });
+    };
+    Result<Buffer> bytes = read_from(in.bucket("matrix"));
+    if (!bytes && bytes.error().code == Code::not_found && control::is_acknowledged(job))
+      bytes = read_from(proof_bucket(job.matrix()));
     return bytes ? bytes.value() : throw Failure(without_cut(in, bytes.error()));
   });
 }
@@ -222,6 +238,30 @@ Uploads::Admitted Uploads::admit_slab(const Part& slab, const Digest& cut) {
   throw Failure(error(Code::not_found, "There is no upload with that cut in job {}.", slab.job_id));
 }
 
+// Two forms with one Sum stand for each other, so they must have the same entries.
+void Uploads::hold_to_known_entries(const Admitted& to, const std::shared_ptr<const codec::Cut>& cut,
+                                    const store::BlockId& slab, const Digest& entries) {
+  const pb::Job& job = to.job;
+  std::optional<bool> is_same;
+  const bool borrows = job.state() != pb::UPLOADING && !job.matrix_of().empty();
+  if (control::is_acknowledged(job) || borrows)
+    is_same = known_proofs_.has(job.matrix(), slab.index, entries);
+  if (!is_same && job.matrix().coding().expects_proof() && borrows &&
+      table_.get(control::matrix_id_of(job))->state() == pb::DELETED) {
+    throw Failure(error(Code::conflict, "job {} takes no slabs, since the job that brought them was deleted",
+                        job.id()));
+  }
+  for (const store::BlockId& other : is_same ? std::vector<store::BlockId>() : store_.other_forms_of(slab)) {
+    const auto known = capture([&] { return slab_check_.entries_of(cut, other); });
+    if (known) is_same = known.value() == entries;
+    if (known) break;  // the others were held to it
+  }
+  if (is_same.value_or(true)) return;
+  probe("node.forged_slab_refused");
+  throw Failure(error(Code::conflict, "slab {} of job {} has other entries than these, with the same sum",
+                      slab.index, job.id()));
+}
+
 void Uploads::store_converted_slab(const UploadKey& upload, const Digest& cut, Index index,
                                    const codec::Sum& sum, const Buffer& bytes) {
   auto job = hints_.peek(upload.job_id, Instant::max());
@@ -268,8 +308,14 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     const bool is_at_home = home.name == members_.self().name;
     matrix::SlabSurvey survey;
     const auto see = [&](auto, auto, codec::ConstTile tile) { is_at_home ? survey.add(tile) : void(); };
-    if (slab_check_.check(cut, slab.index, slab.bytes, stated.value(), see).looks_rounded) note_rounding(to);
+    if (slab.bytes.size() > kMaxPartBytes)
+      throw Failure(error(Code::invalid, "slab {} is too large", slab.index));
     slab.digest = matrix::StoredPart::slab(sum, slab.bytes.size(), slab.digest).block;
+    const store::BlockId block{bucket, slab.index, slab.digest};
+    const SlabCheck::Findings findings = slab_check_.check(cut, block, slab.bytes, see);
+    if (findings.looks_rounded) note_rounding(to);
+    hold_to_known_entries(to, cut, block, findings.entries);
+    if (control::is_acknowledged(to.job) && is_saved_in_another_form(store_, block)) return;
     surveys_.strips().watch(store_, bucket, cut);
     if (is_at_home) surveys_.strips().note({bucket, slab.index, slab.digest}, std::move(survey));
     note_other_version(to, slab);

@@ -24,6 +24,7 @@
 #include "node/room/claims.hpp"
 #include "node/saving/early_parity.hpp"
 #include "node/saving/rescue.hpp"
+#include "node/saving/slab_proof.hpp"
 #include "node/saving/submission.hpp"
 #include "scheduler/background.hpp"
 #include "store/store.hpp"
@@ -251,12 +252,15 @@ class Uploads {
   Error stall(const pb::Job& job, std::uint64_t upload);
   bool drop_other_uploads(const pb::Job& job, std::uint64_t upload);
   void hold_runs_to_quota(const pb::Job& job, const pb::Job& fresh, const std::string& run);
+  void count_again(const pb::Job& committed);
   void hold_to_quota(const Admitted& to, Bytes part_size);
 
   bool may_have_gone_back(const pb::Upload& upload) const;
   bool may_have_forgotten(const pb::Upload& upload) const;
   // Returns the job as it then is.
   pb::Job recall(const pb::Job& job, const std::string& run);
+  std::optional<Index> begin_look(const std::string& id, const pb::Upload& upload);
+  pb::Job spoil_look(const pb::Job& job, const std::string& run);
   void mark_once(const Mark& mark);
   void check_has_no_slabs(const Admitted& to);
   void check_has_one_cut(const std::string& id, std::uint64_t upload, const pb::Coding& coding);
@@ -265,6 +269,8 @@ class Uploads {
   Admitted admit_slab(const Part& slab, const Digest& cut);
   void store_converted_slab(const UploadKey& upload, const Digest& cut, Index index, const codec::Sum& sum,
                             const Buffer& bytes);
+  void hold_to_known_entries(const Admitted& to, const std::shared_ptr<const codec::Cut>& cut,
+                             const store::BlockId& slab, const Digest& entries);
   void give_back_room(const Admitted& to, const codec::Cut& cut);
   std::shared_ptr<const codec::Cut> cut_in(const Admitted& in);
   double fraction_of_slabs(const pb::Job& job, const pb::Upload& upload, Arrivals latest);
@@ -302,7 +308,8 @@ class Uploads {
   Warmer warmer_;
   EarlyParity early_parity_;
   CutRelay cut_relay_;
-  SlabCheck slab_check_;
+  SlabCheck slab_check_{rpc_, store_};
+  KnownProofs known_proofs_{store_, members_};
   KnownInput known_input_{store_};
   JobHints hints_{table_};
   DigestQueue digests_{settings_.threads};
@@ -312,6 +319,7 @@ class Uploads {
   std::map<std::string, Instant> stalled_since_;
   std::map<std::string, Arrived> fractions_;
   std::set<store::BlockId> marked_;
+  std::set<std::string> overfull_;  // committed jobs, by their last count
   Scope scope_;
   // Last, since their fibers use all the rest.
   Assembler assembler_;

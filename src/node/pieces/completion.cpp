@@ -9,7 +9,7 @@ namespace farsolve::node {
 namespace {
 
 constexpr Seconds kSurveyTimeout{40}, kAssemblyTimeout{120}, kArrivalsTimeout{0.5}, kStagedTimeout{2};
-constexpr Index kPartsAtOnce = 128;
+constexpr Index kPartsAtOnce = 128, kRebuiltAtOnce = 8;
 // Enough to tell the sender what is wrong.
 constexpr std::size_t kMostFaultyParts = 512;
 
@@ -148,6 +148,19 @@ class Round {
     }
     if (cut_) slabs_.emplace(rpc_, live_workers(directory_), directory_, upload_, *cut_, holdings);
     if (slabs_ && !slabs_->is_coded()) slabs_.reset();
+    if (cut_) leave_out_losing_cuts();
+  }
+
+  // Only its size tells a cut that lost the race from a part, and an inventory has none if only parity is
+  // left.
+  void leave_out_losing_cuts() {
+    for_each_index(upload_.parts.count(), kRebuiltAtOnce, [&](Index part) {
+      if (stored_[part].size() < 2 && !is_covered(part) && !holders_.contains(part)) return;
+      std::erase_if(stored_[part], [&](const store::Holding& holding) {
+        const Result<Buffer> bytes = holding.holders.empty() ? store_.get(holding.id) : Buffer();
+        return bytes && !bytes->empty() && bytes->size() != upload_.parts.size(part);
+      });
+    }).value();
   }
 
   bool is_covered(Index part) const { return slabs_ && slabs_->covers(part); }

@@ -7,6 +7,7 @@
 #include "job/coordinator/record/missing_input.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/pieces/homes.hpp"
+#include "node/saving/slab_proof.hpp"
 #include "node/saving/stored_input.hpp"
 
 namespace farsolve::node {
@@ -46,8 +47,9 @@ Result<StoredInput> secure_as(pb::Durability least, store::Store& store, const D
 
 }  // namespace
 
-pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, const Directory& directory,
-                               Records& records, const pb::Job& job, Bytes& wan_bytes) {
+pb::Job secure_and_acknowledge(Rpc& rpc, control::JobTable& table, store::Store& store,
+                               const Directory& directory, Records& records, const pb::Job& job,
+                               Bytes& wan_bytes) {
   if (control::has_given_up_room(job)) throw Failure({Code::no_space, job.reason()});
   const bool ended = control::has_ended(job.state());
   // First, since the answer waits for this, and the copies fill the links.
@@ -57,7 +59,15 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
     store.for_whole_cluster([&] { store.protect(job.result().bucket(), digests).value(); }).value();
   }
   const pb::Durability durability = control::durability_to_be_saved(job);
-  const StoredInput input = secure_as(durability, store, directory, job, wan_bytes).value();
+  const auto prove = [&] {
+    if (job.matrix().has_coding() && job.matrix_of().empty())
+      store_proof(rpc, directory, store, job.matrix(), job.n());
+  };
+  StoredInput input;
+  Status proved;  // if slabs are missing, the other says so better
+  side_by_side([&] { input = secure_as(durability, store, directory, job, wan_bytes).value(); },
+               [&] { proved = capture(prove); });
+  if (!proved) prove();
   require(input.uncopied_size == 0, "an acknowledged matrix is at two sites");
   if (!ended) check_room_to_end(shape_of(job), directory, store).value();
 
@@ -168,7 +178,7 @@ void Acknowledger::see_through(const std::string& id) {
 }
 
 void Acknowledger::try_here(const pb::Job& job, Bytes& wan_bytes) {
-  records_.secure(secure_and_acknowledge(table_, store_, members_, records_, job, wan_bytes)).value();
+  records_.secure(secure_and_acknowledge(rpc_, table_, store_, members_, records_, job, wan_bytes)).value();
 }
 
 // Behind a broken link, the coordinator may never see the pieces that others do, and nor may its site.

@@ -13,8 +13,9 @@ namespace farsolve::node {
 // stay, with its outcome in the store and the matrix at two sites. Returns the job as it then is, which no
 // client may see before it is on record. `wan_bytes` counts what this and earlier tries have sent. Throws
 // Failure.
-pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, const Directory& directory,
-                               Records& records, const pb::Job& job, Bytes& wan_bytes);
+pb::Job secure_and_acknowledge(Rpc& rpc, control::JobTable& table, store::Store& store,
+                               const Directory& directory, Records& records, const pb::Job& job,
+                               Bytes& wan_bytes);
 
 // While its worker is the coordinator: takes every provisional job to its acknowledgement, whether or not its
 // client is still there. It asks for parts that are lost, and makes the job an upload again if none come.

@@ -10,6 +10,7 @@
 #include "job/coordinator/record/missing_input.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 #include "matrix/patches/chain.hpp"
+#include "node/saving/spare_forms.hpp"
 #include "node/saving/stored_input.hpp"
 
 namespace farsolve::node {
@@ -103,7 +104,13 @@ pb::Job rescue(control::JobTable& table, store::Store& store, const Directory& d
   const auto redundancy = !job.has_provisional() ? store::Redundancy::full
                           : has_sender           ? store::Redundancy::one_copy
                                                  : store::Redundancy::two_copies;
-  secure_again(store, directory, job, submission.matrix_parts, redundancy).value();
+  const StoredInput input = secure_again(store, directory, job, submission.matrix_parts, redundancy).value();
+  // While the manifest was lost, any part was taken. Only an acknowledged id is never bound to other parts.
+  if (control::is_acknowledged(job) && !job.uploads().empty()) {
+    for (const store::BlockId& stray : input.strays) store.erase(stray);
+    if (job.matrix().has_coding())
+      shed_spare_forms(store, store.glimpse(job.matrix().bucket()).holdings, shape_of(job).matrix_size());
+  }
   probe("node.input_sent_again");
   if (job.has_patch() && !control::patches_of(job).empty())
     table.matrices().record_look_at_patch(control::matrix_id_of(job), control::patches_of(job).back(), false);

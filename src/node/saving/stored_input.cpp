@@ -91,6 +91,7 @@ class InputCheck {
         input_.matrix.set_kept_at_site(site);
     }
     if (!submission_.coding) return;
+    input_.matrix.mutable_coding()->set_expects_proof(true);
     // The slabs on workers that pause are taken to be like the others.
     const double mean = double(seen_.bytes) / double(std::max<Index>(seen_.slabs, 1));
     const Index unseen = a.layout->count() - 1 - seen_.slabs;

@@ -351,7 +351,9 @@ void LocalStore::erase(const BlockId& id) {
   const auto found = buckets_.find(id.bucket);
   if (found == buckets_.end()) return;
   Bucket& bucket = found->second;
-  if (has_turnover(id.bucket) && room() < 2 * bucket.state.bytes) return trim(id, [](Shape) { return true; });
+  // A matrix can be pinned for months, and nobody is charged for what is erased beside it.
+  if (id.bucket.starts_with("matrix.") || (has_turnover(id.bucket) && room() < 2 * bucket.state.bytes))
+    return trim(id, [](Shape) { return true; });
   auto slot = bucket.slots.lower_bound(key_of(id, {}));
   while (slot != bucket.slots.end() && belongs_to(slot->first, id)) slot = forget(bucket, slot);
 }

@@ -410,8 +410,8 @@ TEST_P(ShrunkenBurst, ACheckFromBeforeAJobGaveUpItsRoomDoesNotAcknowledgeIt) {
         };
         const auto check = [&] {
           Bytes sent = 0;
-          secure_and_acknowledge(worker.table(), worker.store(), worker.members(), worker.records(), checked,
-                                 sent);
+          secure_and_acknowledge(worker.services().rpc, worker.table(), worker.store(), worker.members(),
+                                 worker.records(), checked, sent);
         };
         race({check, keep_giving_up}).value();
         return worker.table().get(id).value();

@@ -1,5 +1,7 @@
 // A job is its numbers, whether they come in slabs or in raw parts.
 
+#include <boost/multiprecision/cpp_int.hpp>
+
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
 #include "node/jobs/record_format.hpp"
@@ -360,6 +362,178 @@ TEST_F(CodedUpload, TakesEitherFormOfASlab) {
     ASSERT_GT(std::ssize(blocks()), coded.cut().slabs() + 1);
     EXPECT_EQ(std::ssize(listed(coded.cut_sha256())), coded.cut().slabs() + 1);
     EXPECT_TRUE(commit(system, coded));
+  });
+}
+
+// Three numbers of slab 0 change, so that both of its sums stay.
+CodedMatrix forged(const System& system, const CodedMatrix& of) {
+  using boost::multiprecision::cpp_int;
+  const cpp_int prime = (cpp_int(1) << 64) - 59;
+  const auto reduced = [&](const cpp_int& x) -> cpp_int { return (x % prime + prime) % prime; };
+  const codec::Identity identity = codec::identity_of(of.cut());
+  const auto rows = of.cut().rows().cluster(0), cols = of.cut().cols().cluster(0);
+  const double zero = 0;  // whose bits count as 1
+  for (Index first = 0;; ++first) {
+    cpp_int w[3][2];
+    for (Index k = 0; k < 3; ++k) {
+      std::uint64_t lanes[4];
+      std::memcpy(lanes, codec::Sum(identity.of_row(rows[k], cols[first + k], {&zero, 1})).encode().data(),
+                  32);
+      w[k][0] = lanes[0], w[k][1] = lanes[1];
+    }
+    const cpp_int inverse = powm(reduced(w[1][0] * w[2][1] - w[1][1] * w[2][0]), prime - 2, prime);
+    const cpp_int steps[] = {1, (w[2][0] * w[0][1] - w[0][0] * w[2][1]) * inverse,
+                             (w[0][0] * w[1][1] - w[1][0] * w[0][1]) * inverse};
+    const Buffer numbers = Buffer::copy_of(numbers_of(system).view());
+    for (Index k = 0; k < 3; ++k) {
+      std::uint64_t& bits = numbers.as<std::uint64_t>()[rows[k] * kOrder + cols[first + k]];
+      bits = std::uint64_t(reduced(bits + steps[k]));
+    }
+    if (!first_not_finite(numbers.as<const double>())) return {numbers, of.cut()};
+  }
+}
+
+class SlabsSentAgain : public CodedUpload {
+ protected:
+  pb::Job job() {
+    return cluster.at("a1", [](Worker& w) { return w.table().get("job"); }).value();
+  }
+
+  // As when the cache is evicted, and its owner pins it again.
+  void solve_and_lose_all() {
+    send(system, coded), commit(system, coded).value(), cluster.result("a1", "job").value();
+    std::vector<store::Holding> all = blocks();
+    const auto lose = [&](Worker& w) {
+      const pb::Blob manifest = w.table().get("job")->matrix().manifest();
+      w.store().erase({manifest.bucket(), 0, manifest.digests(0)});
+      for (const store::Holding& block : all) w.store().erase(block.id);
+      return Status();
+    };
+    cluster.at("a1", lose).value(), sleep_for(Seconds(2));
+    for (const char* name : {"c1", "c2", "d2"})
+      cluster.world.node(name).crash(), cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+    const auto ask_again = [](pb::Job& job) { return control::request_parts(job), Status(); };
+    cluster.at("a1", [&](Worker& w) { return w.table().update("job", ask_again); }).value();
+  }
+
+  Status put_first(const CodedMatrix& a, int form = 0) {
+    return put_slab(system, a.cut_sha256(), 0, a.slab(0, form), a.sum(0));
+  }
+
+  const CodedMatrix forgery = forged(system, coded);
+};
+
+TEST_F(SlabsSentAgain, MayHaveAnotherCodingButNoOtherEntriesAndFindTheirCutKept) {
+  ASSERT_EQ(forgery.parts(), coded.parts());
+  cluster.run([&] {
+    solve_and_lose_all();
+    const auto cut = cluster.at("c2", [&](Worker& w) { return w.uploads().cut_of("job", ""); });
+    EXPECT_TRUE(cut && cut->view() == coded.cut_bytes().view());
+    put_cut(system, coded.cut_bytes()).value();
+    const Status taken = put_first(forgery);
+    EXPECT_TRUE(!taken && taken.error().code == Code::conflict);
+    EXPECT_TRUE(put_first(coded, 1));
+  });
+}
+
+TEST_F(SlabsSentAgain, AreHeldToTheFirstFormBeforeTheCommitToo) {
+  cluster.run([&] {
+    send(system, coded);
+    const Status taken = put_first(forgery);
+    EXPECT_TRUE(!taken && taken.error().code == Code::conflict);
+    EXPECT_TRUE(commit(system, coded));
+  });
+}
+
+TEST_F(SlabsSentAgain, AreProvedThoughTheWorkersThatGotThemHaveRestarted) {
+  cluster.run([&] {
+    send(system, coded);
+    for (const char* name : {"c1", "d2"})
+      cluster.world.node(name).crash(), cluster.world.node(name).restart();
+    const pb::StoredMatrix matrix = commit(system, coded)->matrix();
+    const auto look = [&](Worker& w) { return w.store().inventory(proof_bucket(matrix)); };
+    EXPECT_EQ(cluster.at("a1", look)->size(), 2);
+  });
+}
+
+TEST_F(SlabsSentAgain, LeaveNothingBesideTheMatrixOnceTheyAreCommitted) {
+  cluster.run([&] {
+    solve_and_lose_all();
+    put_cut(system, coded.cut_bytes()).value();
+    for (const int form : {0, 1}) {
+      for (Index i = 0; i < coded.cut().slabs(); ++i)
+        put_slab(system, coded.cut_sha256(), i, coded.slab(i, form), coded.sum(i)).value();
+    }
+    cluster.at("b2", [&](Worker& w) { return w.uploads().put_matrix_part(other.parts[0]); }).value();
+    commit(system, coded).value();
+    EXPECT_TRUE(world::eventually([&] { return std::ssize(blocks()) == coded.cut().slabs() + 1; }));
+  });
+}
+
+TEST_F(CodedUpload, NeverConfirmsBothASenderAndACommitThatDisagreeInARow) {
+  const CodedMatrix late(
+      numbers_of(other),
+      {"job", pb::FLOAT64, {codec::strips_of_parts(kOrder, pb::FLOAT64), codec::Order::natural(kOrder)}});
+  cluster.run([&] {
+    cluster.upload("a1", system).value(), put_cut(system, late.cut_bytes()).value();
+    System assembled = system;
+    assembled.submission.assembled = true;
+    assembled.submission.matrix_parts =
+        cluster.at("a1", [&](Worker& w) { return w.uploads().assemble("job", system.submission.run); })
+            ->digests;
+    put_slab(system, late.cut_sha256(), 0, late.slab(0), late.sum(0)).value();
+    const Result<pb::Job> job = cluster.commit("a1", assembled);
+    EXPECT_TRUE(!job && job.error().code == Code::conflict);
+  });
+}
+
+TEST_F(CodedUpload, TakesNoLosingCutOfWhichOnlyParityIsLeftForAPart) {
+  const auto with_key = [](const std::string& key) {
+    return codec::Cut(key, pb::FLOAT64,
+                      {codec::strips_of_parts(kOrder, pb::FLOAT64), codec::Order::natural(kOrder)});
+  };
+  const CodedMatrix a(numbers_of(system), with_key("job"));
+  const Buffer loser = Buffer::copy_of(with_key("other").encode());
+  cluster.run([&] {
+    send(system, a);
+    const store::BlockId block{blocks()[0].id.bucket, a.cut().slabs(), sha256(loser.view())};
+    cluster.at("a1", [&](Worker& w) { return w.store().put(block, loser); }).value();
+    const std::vector<store::Holding> all = blocks();
+    const std::vector<std::string> holders = std::ranges::find(all, block, &store::Holding::id)->holders;
+    for (const std::string& holder : holders) cluster.world.node(holder).crash();
+    std::string asked = "a1";
+    for (const char* name : {"a2", "b1", "b2"}) asked = std::ranges::count(holders, asked) > 0 ? name : asked;
+    sleep_for(Seconds(8));
+    const auto assemble = [&](Worker& w) { return w.uploads().assemble("job", system.submission.run); };
+    const Result<Completion> whole = cluster.once_at(asked, assemble);
+    EXPECT_TRUE(whole) << whole.error().message;
+  });
+}
+
+TEST_F(CodedUpload, IsLookedAtAgainIfASenderFinishesDuringItsCommit) {
+  const CodedMatrix a(
+      numbers_of(system),
+      {"job", pb::FLOAT64, {codec::strips_of_parts(kOrder, pb::FLOAT64), codec::Order::natural(kOrder)}});
+  cluster.run([&] {
+    send(system, a);
+    System unnamed = system;
+    unnamed.submission.matrix_parts.reset();
+    cluster.world.node("d1").pause();  // the look waits for it
+    Result<pb::Job> committed = pb::Job(), finished = pb::Job();
+    const auto commit_once = [&](Worker& w) { return w.uploads().commit(unnamed.submission); };
+    const auto finish = [&](Worker& w) {
+      sleep_for(Seconds(0.5));
+      const Part& part = other.parts[0];
+      w.uploads().put_matrix_part(part).value();
+      return w.uploads().compare({"job", {kOrder}, part.run}, {});
+    };
+    side_by_side([&] { committed = cluster.once_at("a1", commit_once); },
+                 [&] { finished = cluster.once_at("b1", finish), cluster.world.node("d1").resume(); });
+    ASSERT_EQ(finished->state(), pb::UPLOADING);
+    EXPECT_FALSE(committed);
+    const Result<pb::Job> again = cluster.commit("a1", unnamed);
+    EXPECT_TRUE(!again && again.error().code == Code::conflict);
   });
 }
 

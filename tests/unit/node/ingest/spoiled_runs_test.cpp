@@ -86,6 +86,19 @@ TEST_F(SpoiledRuns, ThatWereAbortedGiveNoRowsThoughTheVotersForgetThat) {
   });
 }
 
+TEST_F(SpoiledRuns, ThatWereEndedGiveNoRowsThoughTheVotersForgetThat) {
+  cluster.run([&] {
+    cluster.upload("a1", first).value();
+    const auto old = cluster.etcd.snapshot();
+    cluster.at("a1", [](Worker& worker) { return worker.uploads().end_run("job", run_called("run")); })
+        .value();
+    cluster.etcd.roll_back(old);
+    sleep_for(Seconds(60));
+    const Result<pb::Job> job = cluster.commit("a1", first);
+    EXPECT_TRUE(!job && job.error().code == Code::invalid);
+  });
+}
+
 TEST_F(SpoiledRuns, KeepTheRoundingOfASenderThatTheVotersForget) {
   cluster.run([&] {
     cluster.upload("a1", first).value();
