@@ -136,6 +136,17 @@ std::vector<Index> Store::blocks_at_home(const std::string& bucket) const {
   return indices;
 }
 
+std::vector<BlockId> Store::other_forms_of(const BlockId& id) const {
+  std::vector<BlockId> others;
+  std::optional key = LocalStore::Key{id.index};
+  while ((key = parts_->local_store.key_after(id.bucket, key)) && key->index == id.index) {
+    const BlockId other{id.bucket, id.index, key->digest};
+    const bool is_new = other != id && (others.empty() || others.back() != other);
+    if (is_new && content_of(other.digest) == content_of(id.digest)) others.push_back(other);
+  }
+  return others;
+}
+
 std::optional<BlockId> Store::whole_copy_of(const std::string& bucket, Index index,
                                             std::optional<std::string_view> like) const {
   std::optional key = LocalStore::Key{index};
@@ -158,17 +169,6 @@ bool Store::has_other_version(const BlockId& id, Bytes size) const {
     }
   }
   return false;
-}
-
-std::vector<BlockId> Store::other_forms_of(const BlockId& id) const {
-  std::vector<BlockId> others;
-  std::optional key = LocalStore::Key{id.index};
-  while ((key = parts_->local_store.key_after(id.bucket, key)) && key->index == id.index) {
-    const BlockId other{id.bucket, id.index, key->digest};
-    const bool is_new = other != id && (others.empty() || others.back() != other);
-    if (is_new && content_of(other.digest) == content_of(id.digest)) others.push_back(other);
-  }
-  return others;
 }
 
 bool Store::owes_copy_of(const BlockId& id) const { return parts_->copy_sender->owes(id); }
