@@ -12,7 +12,7 @@ That alone left 142 MB on the disks: an erased block stayed in its file for as l
 
 A coding is erased only if one with a smaller name has all its parity. My first thought was to keep the safest, but two workers with different inventories could then each erase the other's choice.
 
-**Test.** `SlabsSentAgain.LeaveNothingBesideTheMatrixOnceTheyAreCommitted`.
+**Tests.** `SlabsSentAgain.AreStoredInOnlyOneCoding` and `…LeaveNothingBesideTheMatrixOnceTheyAreCommitted`.
 
 **Cost.** A few inventories for each matrix's worth of parts that a user with a quota sends again. Not measured.
 

@@ -10,7 +10,7 @@
 
 That is not quite enough. The prediction is one chain of roundings, in which two huge terms that cancel can swallow a third. A product takes the terms in another order, and would see it. So the terms may not add up to over 2¹⁶ times the leaf's largest number, unless the stated error covers their rounding.
 
-**Test.** `CodecFormat.ACheckPassesWhatTheEncoderStatesAndNothingSmaller`. No test makes terms that cancel.
+**Tests.** `CodecFormat.ACheckPassesWhatTheEncoderStatesAndNothingSmaller` and `…ACheckRefusesTermsThatCancelAndSwallowAnother`.
 
 **Cost.** All 26 compressible examples at n = 3,000, about 950 tiles, a third of them polished. None was refused. One run on a 2.8 GHz Xeon at a load of 110, in CPU-seconds for a GB:
 

@@ -4,6 +4,7 @@
 
 #include "control/jobs/pins.hpp"
 #include "core/api/patched_matrix.hpp"
+#include "job/coordinator/record/missing_input.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/saving/stored_input.hpp"
 #include "store/space/ledger.hpp"
@@ -97,7 +98,17 @@ class Pinning : PinServices {
     const Code code = secured.error().code;
     if (code == Code::not_found || code == Code::corrupt) return ask_for_parts();
     if (code == Code::no_space) make_room();
+    // Its client has them at hand, and need not wait for workers that are down. They do not count as lost.
+    if (code == Code::unavailable && order_.can_send && lacks_own_parts())
+      return update([](pb::Job& job) { control::request_parts(job); }), make_room();
     throw Failure({Code::unavailable, secured.error().message});
+  }
+
+  bool lacks_own_parts() {
+    if (control::matrix_id_of(job_) != job_.id() || job_.matrix().has_computed()) return false;
+    const job::MissingInput missing = job::find_missing_input(store, job_);
+    return (missing.manifest || !missing.matrix_parts.empty()) &&
+           store.quorum_inventory(job_.matrix().bucket(), {}).ok();  // or it is this worker that is cut off
   }
 
   // They count on the room of caches for their snapshots: see invariant 8 of the ledger.

@@ -157,6 +157,27 @@ TEST(CodecFormat, ACheckPassesWhatTheEncoderStatesAndNothingSmaller) {
   EXPECT_FALSE(decoder.check(coded, tile.tile()));
 }
 
+// The prediction adds the last term first, and loses it beside the others.
+TEST(CodecFormat, ACheckRefusesTermsThatCancelAndSwallowAnother) {
+  const Shape shape{8, 8, 1};
+  Factors factors{shape, 3, {std::vector<Small>(8), std::vector<Small>(8)}};
+  for (const double term : {0x1p60, -0x1p60, 1.0}) factors.left.insert(factors.left.end(), 8, term);
+  factors.right.assign(3 * 8, 1);
+  std::vector<double> zeros(shape.numbers());
+  const Tile tile{zeros.data(), shape, 8};
+  ResidualCode residual(fastest_kernels());
+  IntegerWriter writer(fastest_kernels());
+  std::string bytes;
+  writer.start(kMiB), residual.write(tile, factors, 0, false, writer), writer.finish(bytes);
+  ASSERT_EQ(factors.log_error = residual.log_error(), -kUnknownError);
+  for (const bool checks : {false, true}) {
+    ByteReader from(bytes);
+    IntegerReader reader(fastest_kernels());
+    EXPECT_NE(capture([&] { reader.start(from), residual.read(reader, factors, tile, checks); }).ok(),
+              checks);
+  }
+}
+
 TEST(CodecFormat, LeavesTellTheirPlaces) {
   const std::vector<Leaf> quarters = Decoder().factors(sample("quarters")).value();
   ASSERT_EQ(quarters.size(), 4);

@@ -1,5 +1,7 @@
 // A job is its numbers, whether they come in slabs or in raw parts.
 
+#include <gtest/gtest-spi.h>
+
 #include <boost/multiprecision/cpp_int.hpp>
 
 #include "control/jobs/provisional.hpp"
@@ -437,6 +439,23 @@ TEST_F(SlabsSentAgain, MayHaveAnotherCodingButNoOtherEntriesAndFindTheirCutKept)
   });
 }
 
+// A known issue: as of a matrix that came from a backup.
+TEST_F(SlabsSentAgain, CanBeForgedIfTheMatrixHasNoProof) {
+  bool is_refused = false;
+  cluster.run([&] {
+    solve_and_lose_all();
+    const std::string bucket = proof_bucket(job().matrix());
+    const auto lose = [&](Worker& w) {
+      return w.store().erase(w.store().inventory(bucket)->at(0).id), Status();
+    };
+    cluster.at("a1", lose).value(), sleep_for(Seconds(2));
+    put_cut(system, coded.cut_bytes()).value();
+    EXPECT_TRUE(put_slab(system, coded.cut_sha256(), 1, coded.slab(1), coded.sum(1)));
+    is_refused = !put_first(forgery);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
 TEST_F(SlabsSentAgain, AreHeldToTheFirstFormBeforeTheCommitToo) {
   cluster.run([&] {
     send(system, coded);
@@ -454,6 +473,14 @@ TEST_F(SlabsSentAgain, AreProvedThoughTheWorkersThatGotThemHaveRestarted) {
     const pb::StoredMatrix matrix = commit(system, coded)->matrix();
     const auto look = [&](Worker& w) { return w.store().inventory(proof_bucket(matrix)); };
     EXPECT_EQ(cluster.at("a1", look)->size(), 2);
+  });
+}
+
+TEST_F(SlabsSentAgain, AreStoredInOnlyOneCoding) {
+  cluster.run([&] {
+    solve_and_lose_all();
+    put_cut(system, coded.cut_bytes()).value(), put_first(coded, 0).value(), put_first(coded, 1).value();
+    EXPECT_EQ(blocks().size(), 2);
   });
 }
 
