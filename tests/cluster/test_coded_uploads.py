@@ -192,17 +192,39 @@ def test_only_the_slabs_that_are_lost_after_the_commit_are_sent_again(new_cluste
     cluster.finish("job", system)
 
 
+@pytest.mark.parametrize("order", ["kept", "lost"])
 def test_a_matrix_that_is_gone_with_its_order_is_sent_again_in_any_layout(new_cluster: NewCluster,
-                                                                          scratch: Path) -> None:
+                                                                          scratch: Path, order: str) -> None:
     cluster, a = new_cluster(workers=4, settings={"cache_retention_s": 1}), shuffled(ring())
     system, by_columns = system_of(scratch, a), system_of(scratch / "F", np.asfortranarray(a))
-    cluster.ask("factor", system.a, id="job", coding="coded", keep="1s")
-    cut = cluster.request("GET", "/v1/jobs/job/cut")
-    assert cut.status == 200
+    slabs: list[bytes] = []
+    hidden: list[str] = []
+
+    def keep_slab(path: str, body: bytes) -> str:
+        if "/slabs/" in path:
+            slabs.append(body)
+        return path
+
+    def hide_cut(path: str, body: bytes) -> str:
+        """As after a restore, which brings no copy of the cut."""
+        if order == "kept" or "/cut?" not in path or body:
+            return path
+        hidden.append(path)
+        return "/v1/jobs/none/cut"
+
+    with tapping(cluster, scratch) as tap:
+        tap.redirect = keep_slab
+        Running(cluster.program, "factor", system.a, "--id=job", "--coding=coded", "--keep=1s", "--via=tap",
+                config=tap.config).wait().checked()
     cluster.watch("job", lambda job: not job["matrix"]["stored"])
-    wait_until(lambda: not holders_of(cluster, cut.body[:256]), "the cut to be erased", every_s=0.5)
-    cluster.restart(*cluster.workers())  # which remember it
-    cluster.ask("factor", by_columns.a, id="job")
+    wait_until(lambda: not any(holders_of(cluster, slab[:256]) for slab in slabs), "the slabs to be erased",
+               every_s=0.5)
+    cluster.restart(*cluster.workers())  # which remember the cut
+    with tapping(cluster, scratch) as tap:
+        tap.redirect = hide_cut
+        Running(cluster.program, "factor", by_columns.a, "--id=job", "--via=tap",
+                config=tap.config).wait().checked()
+    assert slabs and bool(hidden) == (order == "lost")
     cluster.ask("solve", system.b, "-o", system.x, matrix_of="job")
     system.check()
 
