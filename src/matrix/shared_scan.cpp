@@ -31,7 +31,7 @@ std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const 
   if (parts.empty()) return {};
   await_company(company, parts[0].index);
   const auto own = std::make_shared<Product>(Product{x.buffer(), summation});
-  for (const Part& part : parts) own->unclaimed.emplace(part.index, part);
+  for (const Part& part : parts) own->unclaimed.emplace(part.index, part.showing(nullptr));
   const auto complete = [&, count = own->unclaimed.size()] { return own->results.size() == count; };
   products_.push_back(own);
   const std::shared_ptr<void> leave(nullptr, [&](void*) { products_.remove(own); });
@@ -45,6 +45,9 @@ std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const 
       work_on<E>(group, scaling);
     }
   }).value();
+  for (const Part& part : parts) {
+    if (part.shown) *part.shown = own->shown.at(part.index);
+  }
   return own->results;
 }
 
@@ -111,13 +114,17 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
     return product->summation == numeric::Summation::only_signed;
   });
   const numeric::Summation kernel = group.products[0]->kernel();
+  std::map<Index, Digest> shown;
+  std::vector<Part> parts;
+  for (const Part& part : group.parts)
+    parts.push_back(part.showing(is_by_factors(kernel) ? nullptr : &shown[part.index]));
   const std::vector<Buffer> results =
-      is_by_factors(kernel) ? multiply_nearly<E>(rows_, group.parts, scaling, xs, kernel)
-      : kernel == numeric::Summation::doubled
-          ? multiply_doubled<E>(rows_, group.parts, scaling, xs)
-          : multiply_together<E>(rows_, group.parts, scaling, xs, only_signed);
+      is_by_factors(kernel)                   ? multiply_nearly<E>(rows_, parts, scaling, xs, kernel)
+      : kernel == numeric::Summation::doubled ? multiply_doubled<E>(rows_, parts, scaling, xs)
+                                              : multiply_together<E>(rows_, parts, scaling, xs, only_signed);
   for (auto result = results.begin(); const Part& part : group.parts) {
-    for (const auto& product : group.products) product->results[part.index] = *result++;
+    for (const auto& product : group.products)
+      product->results[part.index] = *result++, product->shown[part.index] = shown[part.index];
   }
 }
 

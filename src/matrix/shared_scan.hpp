@@ -22,8 +22,8 @@ class SharedScan {
   // The parts of `rows` do not matter. It must outlive this.
   SharedScan(const Rows& rows, Index threads, Bytes memory);
 
-  // By part, as in part_products.hpp. All callers have one scaling. Waits in a
-  // fiber, and throws Failure. It waits for its company first.
+  // By part, as in part_products.hpp. All callers have one scaling. Waits in a fiber, and throws Failure. It
+  // waits for its company first. See also Part::shown.
   template <numeric::Entry E>
   std::map<Index, Buffer> multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
                                    const numeric::Matrix<E>& x, numeric::Summation summation,
@@ -38,6 +38,7 @@ class SharedScan {
     numeric::Summation summation;
     std::map<Index, Part> unclaimed;
     std::map<Index, Buffer> results;
+    std::map<Index, Digest> shown;  // by the read that gave those
 
     // Products with the same one can share a read.
     numeric::Summation kernel() const {

@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "matrix/near_products.hpp"
+#include "matrix/sources/part_blocks.hpp"
 #include "numeric/system/adjoint_products.hpp"
 
 namespace farsolve::matrix {
@@ -49,30 +50,43 @@ void add_tile(const Tile& tile, const numeric::Scaling& scaling, View<const E> x
 
 template <numeric::Entry E>
 Buffer StripShares::multiply(const Rows& rows, const Part& part, const numeric::Scaling& scaling,
-                             numeric::In<E> x, numeric::Summation summation, Index pass, bool backwards,
+                             numeric::In<E> x, numeric::Summation summation, Pass pass, bool backwards,
                              const Tell& tell) {
   validate(rows.source().cut() && x.cols <= kMostSharedColumns, "twins share strips, for a few columns");
   const Index bands = rows.source().cut()->bands(), count = std::min(bands, kMostShares);
   const Index height = rows.shape().rows_in(part.index);
-  std::vector<Products<E>> shares(count);
-  for (Index step = 0; step < count; ++step) {
-    const Index share = backwards ? count - 1 - step : step;
-    if (const auto known = sums_.find({part.index, share}); pass == pass_ && known != sums_.end()) {
-      shares[share] = sums_in<E>(known->second, height, x.cols);
-      probe("matrix.took_share_from_twin");
-      continue;
-    }
-    const Buffer bytes = Buffer::allocate(height * x.cols * (2 * Bytes(sizeof(E)) + kNumberBytes));
-    std::ranges::fill(bytes.as<double>(), 0);
-    const Products<E>& sums = shares[share] = sums_in<E>(bytes, height, x.cols);
-    const TileScan scan{.first_band = bands * share / count, .end_band = bands * (share + 1) / count};
+  const std::vector<Part> slabs = blocks_of(part);
+  validate(std::ssize(slabs) == bands, "a strip has a slab in each band");
+  const auto find = [&](Index number, const TileScan& scan) -> std::optional<Share> {
+    const auto known = known_.find({part.index, number});
+    if (pass.number != pass_ || known == known_.end()) return std::nullopt;
+    const auto its_slabs = std::span(slabs).subspan(scan.first_band, scan.end_band - scan.first_band);
+    const bool serves = known->second.basis == pass.basis &&
+                        (is_by_factors(summation) || known->second.content == content_of(its_slabs));
+    probe(serves ? "matrix.took_share_from_twin" : "matrix.refused_share_from_twin");
+    return serves ? std::optional(known->second) : std::nullopt;
+  };
+  const auto make = [&](Index number, const TileScan& scan) {
+    Share share{Buffer::allocate(height * x.cols * (2 * Bytes(sizeof(E)) + kNumberBytes)), pass.basis};
+    std::ranges::fill(share.sums.as<double>(), 0);
+    const Products<E> sums = sums_in<E>(share.sums, height, x.cols);
     if (is_by_factors(summation)) {
       add_nearly<E>(rows, part, scaling, {&x, 1}, summation, scan, sums);
     } else {
-      rows.scan_tiles(
-          part, [&](const Tile& tile) { add_tile<E>(tile, scaling, x, sums); }, scan);
+      const auto add = [&](const Tile& tile) { add_tile<E>(tile, scaling, x, sums); };
+      rows.scan_tiles(part.showing(&share.content), add, scan);
     }
-    take(rows.shape(), pass, part.index, share, bytes), tell(share, bytes);
+    take(rows.shape(), pass.number, part.index, number, share), tell(number, share);
+    return share;
+  };
+  std::vector<Products<E>> shares(count);
+  for (Index step = 0; step < count; ++step) {
+    const Index number = backwards ? count - 1 - step : step;
+    const TileScan scan{.first_band = bands * number / count, .end_band = bands * (number + 1) / count};
+    std::optional<Share> share = find(number, scan);
+    if (!share) share = make(number, scan);
+    shares[number] = sums_in<E>(share->sums, height, x.cols);
+    if (part.shown) add_content(*part.shown, share->content);
   }
   Products<E> total;
   offload(Lane::compute, [&] { total = numeric::sum_of<E>(shares); });
@@ -80,17 +94,18 @@ Buffer StripShares::multiply(const Rows& rows, const Part& part, const numeric::
 }
 
 // A copy, which is aligned.
-void StripShares::take(const Shape& shape, Index pass, Index part, Index share, Buffer sums) {
-  validate(is_below(part, shape.parts()) && is_below(share, kMostShares) &&
-               sums.size() <= 3 * kMostSharedColumns * shape.rows_in(part) * entry_bytes(shape.dtype),
+void StripShares::take(const Shape& shape, Index pass, Index part, Index number, Share share) {
+  validate(is_below(part, shape.parts()) && is_below(number, kMostShares) &&
+               share.sums.size() <= 3 * kMostSharedColumns * shape.rows_in(part) * entry_bytes(shape.dtype),
            "a share is of a strip, for a few columns");
-  if (pass > pass_) sums_.clear(), pass_ = pass;
-  if (pass == pass_) sums_.emplace(std::pair(part, share), Buffer::copy_of(sums.view()));
+  if (pass > pass_) known_.clear(), pass_ = pass;
+  share.sums = Buffer::copy_of(share.sums.view());
+  if (pass == pass_) known_.emplace(std::pair(part, number), std::move(share));
 }
 
 #define INSTANTIATE(E)                                                                        \
   template Buffer StripShares::multiply<E>(const Rows&, const Part&, const numeric::Scaling&, \
-                                           numeric::In<E>, numeric::Summation, Index, bool, const Tell&);
+                                           numeric::In<E>, numeric::Summation, Pass, bool, const Tell&);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

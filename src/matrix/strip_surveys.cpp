@@ -60,7 +60,7 @@ void StripSurveys::note(const store::BlockId& block, SlabSurvey slab) {
     strip.slabs.emplace(store::content_of(block.digest), std::move(slab));
 }
 
-// Of two versions of a slab it takes either, and the mark shows whether the matrix has that one.
+// Of two versions of a slab it takes either, and the content shows whether the matrix has that one.
 void StripSurveys::on_slab(store::Store& store, const store::BlockId& block) {
   const auto matrix = find(block.bucket);
   if (!matrix || !matrix->cut || block.index >= matrix->cut->slabs()) return;
@@ -95,7 +95,7 @@ std::shared_ptr<const StripSurvey> StripSurveys::known(const Shape& shape, const
   const auto matrix = find(shape.bucket);
   if (!matrix || matrix->shape != shape || !matrix->strips.contains(strip.index)) return nullptr;
   const auto survey = matrix->strips.at(strip.index).survey;
-  return survey && survey->mark == mark_of(strip.digest) ? survey : nullptr;
+  return survey && survey->content == content_of(strip) ? survey : nullptr;
 }
 
 std::shared_ptr<const StripSurvey> StripSurveys::of(const Rows& rows, const Part& part) {
@@ -110,9 +110,9 @@ std::shared_ptr<const StripSurvey> StripSurveys::of(const Rows& rows, const Part
 
 bool StripSurveys::make(Matrix& matrix, const Rows& rows, const Part& part) {
   Strip& strip = matrix.strips[part.index];
-  if (strip.survey && strip.survey->mark == mark_of(part.digest)) return false;
+  if (strip.survey && strip.survey->content == content_of(part)) return false;
   const Index height = matrix.shape.rows_in(part.index);
-  StripSurvey made{mark_of(part.digest), numeric::RowMagnitudes(height)};
+  StripSurvey made{content_of(part), numeric::RowMagnitudes(height)};
   for (Index band = 0; const Part& slab : blocks_of(part)) {
     SlabSurvey measured;
     if (const auto noted = strip.slabs.find(Digest(store::content_of(slab.digest)));

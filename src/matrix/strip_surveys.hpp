@@ -12,7 +12,7 @@ namespace farsolve::matrix {
 
 // What the ordering needs of a strip, in under a hundredth of its raw bytes. It is the same in any coding.
 struct StripSurvey {
-  PartMark mark;
+  Digest content;  // of the strip
   numeric::RowMagnitudes magnitudes;
   Buffer scales = {};  // its numeric::Equilibrations, encoded
   numeric::low_rank::Envelope envelope{};

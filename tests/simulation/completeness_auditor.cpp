@@ -50,8 +50,7 @@ void CompletenessAuditor::on_event(const Event& event) {
   if (const auto asked = message_in<wire::ReadParts>(event);
       asked &&
       (asked->task() == wire::ReadParts::MULTIPLY || asked->task() == wire::ReadParts::MULTIPLY_SIGNED ||
-       asked->task() == wire::ReadParts::MULTIPLY_NEAR ||
-       asked->task() == wire::ReadParts::MULTIPLY_COARSE)) {
+       asked->task() == wire::ReadParts::MULTIPLY_NEAR)) {
     const wire::Shared& shared = asked->shared();
     Pass& pass = latest_[{shared.epoch(), shared.stream(), event.from}];
     if (shared.pass() > pass.number) {

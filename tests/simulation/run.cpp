@@ -89,6 +89,9 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Faul
   race({[&] { clients.look_again(); }, keep_time}).value();
   // The job went on in the end, but only because its time for making no progress ran out.
   expect(!scenario.low_rank || !probe_counts().contains("solve.job_stalled"), "a job stalled");
+  // A job mends what a failed proof shows, which would hide its cause.
+  for (const auto& [path, count] : probe_counts())
+    expect(!path.starts_with("proof.found"), "a product failed its proof: {}", path);
   if (fault_budget.nothing_is_gone()) expect_all_clear(cluster);
   expect_matrices_to_agree(cluster);
 }

@@ -134,7 +134,9 @@ class Coordinator {
     if (job.has_progress()) job.mutable_progress()->clear_result_lacks_room();
     if (job.too_large_for_dense() && fits_densely_on_all(job)) job.set_too_large_for_dense(false);
     if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
-    if (!follow(referee_.rule(job), job_journal)) return;
+    if (!follow(referee_.rule(job), job_journal) ||
+        !follow(carried_.exclusions.disproofs.rule(), job_journal))
+      return;
     if (const Status valid = learn_scales(job); !valid)
       return end(job_journal, pb::FAILED, valid.error().message);
     const auto may_hurry = [&] {
@@ -142,7 +144,8 @@ class Coordinator {
     };
     carried_.exclusions.only =
         may_hurry() && team_suffices_ ? team_of(job, services_.directory) : std::set<std::string>();
-    if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal, may_hurry());
+    if (job.attempts().empty() && !job.matrix_of().empty() && !carried_.exclusions.disproofs.has_voided())
+      adopt_earlier_factors(job_journal, may_hurry());
     if (job.state() != pb::RUNNING) return;
     const bool in_haste = may_hurry();
     if (!in_haste) carried_.exclusions.only.clear();
@@ -261,6 +264,15 @@ class Coordinator {
     if (!ruling.failure) return true;
     if (job_journal.has_attempt()) job_journal.attempt().set_outcome("model_failed");
     return end(job_journal, pb::FAILED, *ruling.failure), false;
+  }
+
+  // The next attempt has other factors, so no worker takes anything that it remembers for theirs.
+  bool follow(const Disproofs::Ruling& ruling, JobJournal& job_journal) {
+    if (ruling.voids_attempt)
+      probe("proof.voided_attempt"), carried_.forget_matrix(), job_journal.void_attempt();
+    if (ruling.failure) return end(job_journal, pb::FAILED, *ruling.failure), false;
+    if (ruling.pause) return set_aside(job_journal.job(), *ruling.pause), false;
+    return true;
   }
 
   // Fails if they are invalid: parts that were uploaded as loads can be committed as scales.

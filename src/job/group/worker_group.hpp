@@ -9,6 +9,7 @@
 
 #include "job/group/adaptive_timeout.hpp"
 #include "job/group/crash_tally.hpp"
+#include "job/group/disproofs.hpp"
 #include "job/group/fencing.hpp"
 #include "job/protocol/peers.hpp"
 #include "job/protocol/services.hpp"
@@ -35,6 +36,7 @@ struct Exclusions {
   // Of each worker, the processes that have answered a fence.
   std::map<std::string, std::set<std::uint64_t>> incarnations = {};
   CrashTally crashes = {};
+  Disproofs disproofs = {};
 };
 
 // Those that seem live, and are not excluded.
@@ -75,6 +77,8 @@ class WorkerGroup {
   Index size() const { return std::ssize(members_); }
   WorkerId self() const { return peers_.self(); }
   Peers& peers() { return peers_; }
+  // Of all the job's epochs.
+  Disproofs& disproofs() const { return exclusions_.disproofs; }
   const std::vector<Member>& members() const { return members_; }
   const std::vector<wire::SurvivingState>& surviving() const { return surviving_; }
   double paused_share() const;  // of their time, lately

@@ -99,6 +99,9 @@ void Guest::run_epoch(pb::Job guest) {
   const pb::Job& job = job_journal.job();
   referee_.hold_to(job_);
   if (const auto failure = referee_.rule(job).failure) throw Failure({Code::failed, *failure});
+  const Disproofs::Ruling ruling = exclusions_.disproofs.rule();
+  if (const auto cause = ruling.failure ? ruling.failure : ruling.pause)
+    throw Failure({Code::failed, *cause});
   Carried carried{.adaptive_timeout = AdaptiveTimeout(services_.settings),
                   .job_started = now(),
                   .epoch_began = now(),

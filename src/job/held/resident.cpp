@@ -2,13 +2,16 @@
 
 #include <numeric>
 
+#include "core/probe.hpp"
 #include "job/passes/input.hpp"
 #include "job/passes/open_source.hpp"
+#include "job/passes/proof.hpp"
 #include "job/protocol/attempt_failure.hpp"
 #include "job/protocol/batch.hpp"
 #include "job/protocol/guests.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "matrix/patches/chain.hpp"
+#include "matrix/sources/part_blocks.hpp"
 #include "numeric/stated_scaling.hpp"
 #include "numeric/system/adjoint_products.hpp"
 #include "numeric/system/doubled_products.hpp"
@@ -60,11 +63,17 @@ class WholeMatrix {
                                          ? matrix::locate_patches(services.store, job.matrix())
                                          : pb::PatchHolders();
     const matrix::Rows rows(open_source(services, job, holders), std::move(located), kPartsFetchedAtOnce);
+    if (checksum_of_order(rows.shape()) != checksum_of_order(shape_))
+      throw Failure(error(Code::corrupt, "its host has read it in another order"));
     rows.for_each_part([&](const matrix::Part& part) {
-      rows.scan_tiles(part, [&](const matrix::Tile& tile) {
+      Digest content;
+      rows.scan_tiles(part.showing(&content), [&](const matrix::Tile& tile) {
         for (Index i = 0; i < tile.rows; ++i)
           shape_.spread_row(tile, i, row(shape_.rows.member(tile.first_row + i)).template as<double>());
       });
+      if (content == matrix::content_of(part)) return;
+      probe("proof.refused_resident");
+      throw Failure(error(Code::corrupt, "its part {} does not have the sender's checksum", part.index));
     });
     offload(Lane::io, [&] { checksum_ = checksum(rows_.view()); });
   }

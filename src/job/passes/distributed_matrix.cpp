@@ -56,6 +56,7 @@ bool try_pass(const std::function<void()>& pass, Index& breaks) {
 
 void DistributedMatrix::set_readers(const WorkerGroup& worker_group,
                                     const std::vector<std::vector<wire::StoredBlock>>& parts) {
+  disproofs_ = &worker_group.disproofs();
   parts_.assign(shape_.parts(), {});
   for (WorkerId reader = 0; reader < peers_.size(); ++reader) {
     for (const wire::StoredBlock& block : parts[reader]) {
@@ -156,14 +157,13 @@ std::vector<WorkerId> DistributedMatrix::main_readers() const {
   return readers;
 }
 
-void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
-                                   const std::function<void(Index, const Buffer&)>& take) {
+void DistributedMatrix::read_parts(wire::ReadParts common, Buffer shared, Bytes result_row_size,
+                                   const std::function<void(Index, const Buffer&)>& take,
+                                   const DoubtReply& doubt) {
   validate(std::ssize(parts_) == shape_.parts(), "the parts have readers");
   const auto turn = reading_.acquire();
   std::optional<Buffer> narrow;
-  wire::ReadParts common;
-  common.set_task(task);
-  const std::optional<Summation> summation = summation_of(task);
+  const std::optional<Summation> summation = summation_of(common);
   const bool is_product = summation.has_value(), is_light = is_product && is_by_factors(*summation);
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
   // A copy, since it may be replaced while it waits.
@@ -175,17 +175,18 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
   if (is_shared) common.set_sharing(wire::ReadParts::FORWARDS);
   std::map<Index, WorkerId> taken_over;
   const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
-  run_hedged_pass(peers_, parts_, common, tree,
-                  [&](WorkerId reader, std::span<const Index> parts, Buffer results) {
-                    for (const Index part : parts) {
-                      const Bytes size = shape_.rows_in(part) * result_row_size;
-                      validate(size <= results.size(), "every part has its result");
-                      take(part, results.slice(0, size));
-                      results = results.slice(size, results.size() - size);
-                      if (parts_[part].readers.size() > 1 && parts_[part].readers[0] != reader)
-                        taken_over[part] = reader;
-                    }
-                  });
+  run_hedged_pass(
+      peers_, parts_, common, tree,
+      [&](WorkerId reader, std::span<const Index> parts, Buffer results) {
+        for (const Index part : parts) {
+          const Bytes size = shape_.rows_in(part) * result_row_size;
+          validate(size <= results.size(), "every part has its result");
+          take(part, results.slice(0, size));
+          results = results.slice(size, results.size() - size);
+          if (parts_[part].readers.size() > 1 && parts_[part].readers[0] != reader) taken_over[part] = reader;
+        }
+      },
+      doubt);
   if (is_product && !common.has_company() && !is_shared) share_out(taken_over);
 }
 
@@ -263,6 +264,18 @@ void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& ru
   }
 }
 
+Proof DistributedMatrix::proof_of(const numeric::Scaling& scaling, const Buffer& shared,
+                                  Summation summation) const {
+  refuse_if_disproved();
+  wire::Premises meant;
+  offload(Lane::io, [&] { meant = premises_of(order_, matrix::in_stored_order(shape_, scaling), shared); });
+  return {meant, !is_by_factors(summation), *disproofs_};
+}
+
+void DistributedMatrix::refuse_if_disproved() const {
+  if (const auto& cause = disproofs_->news()) throw Failure({Code::unavailable, *cause});
+}
+
 template <numeric::Entry E>
 numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling& scaling, View<const E> y,
                                                          Summation summation) {
@@ -272,6 +285,7 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
   offload(Lane::io, [&] {
     shared = concatenate(std::array{by_positions(y, shape_.rows).buffer(), encode(scaling)});
   });
+  const Proof proof = proof_of(scaling, shared, summation);
   numeric::Products<E> sums;
   const auto add_up = [&](const Deal& deal) {
     std::vector<WorkerId> readers;
@@ -287,12 +301,16 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
       request.set_columns(y.cols);
       for (const PlacedPart* part : deal.at(readers[i])) *request.add_parts() = part->block;
       const Buffer payload = tree.address(readers[i], *request.mutable_shared());
-      peers_.call<wire::Done>(readers[i], request, payload).value();
+      const wire::PartsRead reply = peers_.call<wire::PartsRead>(readers[i], request, payload)->message;
+      const std::string& reader = peers_[readers[i]].name();
+      if (request.parts().empty() || !proof.has_premises(reader, reply)) return;
+      for (int k = 0; k < request.parts_size(); ++k) proof.has_entries(reader, reply, k, request.parts(k));
     };
     side_by_side([&] { for_each_index(std::ssize(readers), std::ssize(readers), read).value(); },
                  [&] { sums = gather_sums<E>(peers_, stream_, tree.pass(), readers, y, summation); });
   };
   sum_over_rows(add_up, /*may_pass_silent=*/true);
+  refuse_if_disproved();
   if (!shape_.is_coded()) return sums;
   const auto placed = numeric::Products<E>::zeros(y.rows, y.cols, summation);
   offload(Lane::io, [&] { place_rows(sums, placed, shape_.cols.members()); });
@@ -311,7 +329,9 @@ Buffer DistributedMatrix::read_all_parts(wire::ReadParts::Task task, const Buffe
     const auto take = [&](Index part, const Buffer& result) {
       spread(result, result_row_size, shape_.rows, shape_.start(part), all);
     };
-    for (Index breaks = 0; !try_pass([&] { read_parts(task, shared, result_row_size, take); }, breaks);)
+    wire::ReadParts common;
+    common.set_task(task);
+    for (Index breaks = 0; !try_pass([&] { read_parts(common, shared, result_row_size, take); }, breaks);)
       continue;
     return all;
   });
@@ -395,7 +415,8 @@ std::vector<numeric::RowSize> DistributedMatrix::measure_rows(const numeric::Sca
 }
 
 template <numeric::Entry E>
-numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summation) {
+numeric::Products<E> DistributedMatrix::multiply(const numeric::Scaling& scaling, View<const E> x,
+                                                 Summation summation) {
   const bool doubled = summation == Summation::doubled;
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}, {x.rows, doubled ? x.cols : 0}};
   if (summation == Summation::only_signed)
@@ -403,13 +424,31 @@ numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summ
   const auto take = [&](Index part, const Buffer& result) {
     place_rows(unpack<E>(result, shape_.rows_in(part), x.cols, summation), products, shape_.rows_of(part));
   };
-  read_parts(kProductTasks.at(std::size_t(summation)), by_positions(x, shape_.cols).buffer(),
-             x.cols * bytes_per_sum<E>(summation), take);
+  const Buffer shared = by_positions(x, shape_.cols).buffer();
+  const Proof proof = proof_of(scaling, shared, summation);
+  // Other entries end the pass only once a second reader has shown whether the stored part is to blame.
+  const auto doubt = [&](WorkerId worker, std::span<const Index> parts, const wire::PartsRead& reply) {
+    const std::string& reader = peers_[worker].name();
+    if (!parts.empty() && !proof.has_premises(reader, reply)) refuse_if_disproved();
+    std::set<Index> doubted;
+    for (Index k = 0; k < std::ssize(parts); ++k) {
+      if (!proof.has_entries(reader, reply, k, parts_[parts[k]].block)) doubted.insert(parts[k]);
+    }
+    return doubted;
+  };
+  wire::ReadParts common;
+  common.set_task(kProductTasks.at(std::size_t(summation)));
+  common.set_may_be_coarse(summation == Summation::coarse);
+  const Status read =
+      capture([&] { read_parts(common, shared, x.cols * bytes_per_sum<E>(summation), take, doubt); });
+  refuse_if_disproved();
+  read.value();
   return products;
 }
 
 #define INSTANTIATE(E)                                                                                      \
-  template numeric::Products<E> DistributedMatrix::multiply(View<const E>, Summation);                      \
+  template numeric::Products<E> DistributedMatrix::multiply(const numeric::Scaling&, View<const E>,         \
+                                                            Summation);                                     \
   template numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&, View<const E>, \
                                                                     Summation);
 using numeric::Complex;

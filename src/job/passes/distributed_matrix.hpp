@@ -3,6 +3,7 @@
 #include "job/group/worker_group.hpp"
 #include "job/passes/hedged_pass.hpp"
 #include "job/passes/open_source.hpp"
+#include "job/passes/proof.hpp"
 #include "matrix/rows.hpp"
 #include "numeric/stated_scaling.hpp"
 #include "numeric/system/products.hpp"
@@ -15,6 +16,7 @@ using Recall =
 
 // The stored matrix, which lies spread over a worker group, as the coordinator or a helper uses it. Calls
 // throw Failure. All is in the user's numbering here. Vectors and sums travel by their positions.
+// Once a product has failed its proof, it gives no other.
 class DistributedMatrix {
  public:
   DistributedMatrix(Peers& peers, Stream stream, matrix::Shape shape)
@@ -42,19 +44,18 @@ class DistributedMatrix {
   // One pass by the whole group.
   wire::InputPass request_for(wire::InputPass::Task task) const;
   With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
-  // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.
-  void read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
-                  const std::function<void(Index part, const Buffer& result)>& take);
-  // The same, with the results of all rows in the user's order.
+  // The results of all rows, which have so many bytes each, in the user's order. It is not for products.
   Buffer read_all_parts(wire::ReadParts::Task task, const Buffer& shared, Bytes result_row_size);
   // That, and the passes that find scales, then go through `recall`, unless it is empty.
   void survey_through(Recall recall) { recall_ = std::move(recall); }
   // Ends the sharing of whatever was shared before.
   BroadcastTree share(Buffer bytes, const std::vector<WorkerId>& workers, Bytes expanded_size = 0);
 
-  // See numeric::RemoteSystem, and numeric::transposed_system(). Both have seen every row.
+  // See numeric::RemoteSystem, and numeric::transposed_system(). Both have seen every row. The readers of
+  // the first have their own scaling, and must prove it to be this one.
   template <numeric::Entry E>
-  numeric::Products<E> multiply(numeric::View<const E> x, numeric::Summation summation);
+  numeric::Products<E> multiply(const numeric::Scaling& scaling, numeric::View<const E> x,
+                                numeric::Summation summation);
   template <numeric::Entry E>
   numeric::Products<E> multiply_adjoint(const numeric::Scaling& scaling, numeric::View<const E> y,
                                         numeric::Summation summation);
@@ -71,6 +72,12 @@ class DistributedMatrix {
  private:
   using Deal = std::map<WorkerId, std::vector<const PlacedPart*>>;  // to all workers that are not lost
 
+  // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.
+  void read_parts(wire::ReadParts common, Buffer shared, Bytes result_row_size,
+                  const std::function<void(Index part, const Buffer& result)>& take,
+                  const DoubtReply& doubt = {});
+  Proof proof_of(const numeric::Scaling& scaling, const Buffer& shared, numeric::Summation summation) const;
+  void refuse_if_disproved() const;
   wire::InputPass request_for(wire::InputPass::Task task, const Deal& deal) const;
   numeric::ColumnSizes measure_columns(const numeric::Scaling& of_rows);
   std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
@@ -85,7 +92,11 @@ class DistributedMatrix {
   Peers& peers_;
   Stream stream_;
   const matrix::Shape shape_;
+  const std::uint64_t order_ = checksum_of_order(shape_);
   std::vector<PlacedPart> parts_;
+  // A helper only gives up its batch, and leaves the judging to the coordinator's own passes.
+  Disproofs of_helper_;
+  Disproofs* disproofs_ = &of_helper_;
   Semaphore reading_{1};  // a worker keeps only what was shared last
   Index passes_ = 0;
   bool twins_share_ = false;

@@ -28,8 +28,8 @@ constexpr Seconds kWorthExplaining{0.5};
 class HedgedPass {
  public:
   HedgedPass(Peers& peers, std::span<const PlacedPart> parts, const wire::ReadParts& common,
-             const BroadcastTree& tree, const TakeResults& take)
-      : peers_(peers), parts_(parts), common_(common), tree_(tree), take_(take) {
+             const BroadcastTree& tree, const TakeResults& take, const DoubtReply& doubt)
+      : peers_(peers), parts_(parts), common_(common), tree_(tree), take_(take), doubt_(doubt) {
     for (Index part = 0; part < std::ssize(parts); ++part) {
       std::vector<WorkerId>& readers = open_[part].unasked = parts[part].readers;
       if (std::ssize(parts) > kFewParts * peers.size() || matrix::is_strip(parts[part].block.digest()))
@@ -184,11 +184,17 @@ class HedgedPass {
       *request.add_parts() = parts_[part].block;
     assign(request.mutable_planned_parts(), planned);
     const Buffer payload = tree_.address(worker, *request.mutable_shared());
-    const auto reply = peers_.call_unless_lost<wire::Done>(worker, request, payload);
+    const auto reply = peers_.call_unless_lost<wire::PartsRead>(worker, request, payload);
     if (reply) {
+      const std::set<Index> doubted = doubt_ ? doubt_(worker, parts, reply->message) : std::set<Index>();
       take_(worker, parts, reply->payload);
       for (const Index part : parts) {
-        if (open_.erase(part) > 0) last_reader_ = worker;
+        if (!open_.contains(part)) continue;
+        if (doubted.contains(part)) {
+          --open_.at(part).calls, last_failure_ = " with a proof";
+        } else {
+          open_.erase(part), last_reader_ = worker;
+        }
       }
       return;
     }
@@ -205,6 +211,7 @@ class HedgedPass {
   const wire::ReadParts& common_;
   const BroadcastTree& tree_;
   const TakeResults& take_;
+  const DoubtReply& doubt_;
   const Instant began_ = now();
   std::map<Index, OpenPart> open_;
   std::vector<Index> calls_to_ = std::vector<Index>(peers_.size());  // under way
@@ -222,8 +229,8 @@ class HedgedPass {
 }  // namespace
 
 void run_hedged_pass(Peers& peers, std::span<const PlacedPart> parts, const wire::ReadParts& common,
-                     const BroadcastTree& tree, const TakeResults& take) {
-  HedgedPass(peers, parts, common, tree, take).run();
+                     const BroadcastTree& tree, const TakeResults& take, const DoubtReply& doubt) {
+  HedgedPass(peers, parts, common, tree, take, doubt).run();
 }
 
 }  // namespace farsolve::job

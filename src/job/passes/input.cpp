@@ -8,6 +8,7 @@
 #include "core/api/patched_matrix.hpp"
 #include "core/validation.hpp"
 #include "job/passes/open_source.hpp"
+#include "job/passes/proof.hpp"
 #include "matrix/sources/part_blocks.hpp"
 #include "matrix/sources/patched.hpp"
 #include "matrix/sources/stored.hpp"
@@ -64,6 +65,7 @@ std::vector<wire::StoredBlock> parts_in(const Services& services, const pb::Job&
     for (Index strip = 0; strip < coding.strips(); ++strip)
       located.push_back(
           matrix::part_of(strip, std::span(slabs).subspan(strip * coding.bands(), coding.bands())));
+    check_against_sender(coding, located);
   }
   matrix::add_appended_parts(shape, located);
   const auto is_slow = [&](const std::string& name) {
@@ -83,7 +85,9 @@ Input::Input(const Services& services, const pb::Job& job, std::vector<wire::Sto
       shape_(matrix_shape(services, job)),
       parts_(parts_in(services, job, shape_, std::move(blocks))),
       is_computed_(job.matrix().has_computed()),
-      patch_holders_(std::move(patch_holders)) {}
+      patch_holders_(std::move(patch_holders)) {
+  for (wire::StoredBlock& part : parts_) worker_group.disproofs().avoid_suspects(part);
+}
 
 std::vector<WorkerId> Input::holders_of(const wire::StoredBlock& part) const {
   std::vector<WorkerId> holders;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/validation.hpp"
+#include "job/passes/proof.hpp"
 #include "job/passes/reading_pace.hpp"
 #include "job/protocol/packed_products.hpp"
 #include "matrix/largest_entries.hpp"
@@ -63,6 +64,7 @@ InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, ma
       peers_(peers),
       epoch_(epoch),
       rows_(std::move(rows)),
+      order_(checksum_of_order(rows_.shape())),
       scaling_(&scaling),
       load_(std::move(load)) {
   for (const matrix::Part& part : rows_.parts()) planned_[part.index] = &part;
@@ -146,7 +148,7 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
   return combined;
 }
 
-Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
+With<wire::PartsRead> InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
   validate(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
   std::vector<matrix::Part> parts = decode(request.parts());
   validate(request.planned_parts_size() <= std::ssize(planned_), "a part is asked for once");
@@ -154,24 +156,36 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
     validate(planned_.contains(part), "a part without its digest is in the plan");
     parts.push_back(*planned_.at(part));
   }
-  const matrix::Rows rows = rows_.others(std::move(parts));
-  reading_ahead_.cancel();
   const bool is_adjoint = request.task() == wire::ReadParts::MULTIPLY_ADJOINT ||
                           request.task() == wire::ReadParts::MULTIPLY_ADJOINT_NEAR ||
                           request.task() == wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED;
+  const std::optional<numeric::Summation> summation = summation_of(request);
+  With<wire::PartsRead> reply;
+  if (is_adjoint ? request.task() != wire::ReadParts::MULTIPLY_ADJOINT_NEAR
+                 : summation && !is_by_factors(*summation)) {
+    for (matrix::Part& part : parts) part.shown = reply.message.add_contents();
+  }
+  const matrix::Rows rows = rows_.others(std::move(parts));
+  reading_ahead_.cancel();
   Results results;
   const auto read = [&] {
     const Buffer shared = broadcast_.receive(request.shared(), payload);
     results = with_entry(rows_.shape().dtype, [&]<class E>(E) {
-      if (is_adjoint) return multiply_adjoint<E>(rows, request, shared), Results();
       if (request.task() == wire::ReadParts::MEASURE_ROWS) return measure_rows<E>(rows, shared);
       if (request.task() == wire::ReadParts::FIND_NEIGHBOURS) return find_neighbours<E>(rows, shared);
-      if (request.sharing() != wire::ReadParts::ALONE) return multiply_with_twins<E>(rows, shared, request);
-      return multiply<E>(rows, shared, request);
+      validate(is_below(request.columns(), shared.size() / rows.shape().row_size() + 1), "y comes whole");
+      const numeric::Scaling scaling =
+          is_adjoint ? stored_scaling(shared.view().substr(request.columns() * rows.shape().row_size()))
+                     : stored_scaling();
+      const wire::Premises& premises = *reply.message.mutable_premises() =
+          premises_of(order_, scaling, shared);
+      if (is_adjoint) return multiply_adjoint<E>(rows, scaling, shared, request), Results();
+      if (request.sharing() == wire::ReadParts::ALONE) return multiply<E>(rows, scaling, shared, request);
+      return multiply_with_twins<E>(rows, scaling, shared, request, premises);
     });
   };
   race({read, [&] { broadcast_.await_end_of(request.shared()); }}).value();
-  if (is_adjoint) return {};
+  if (is_adjoint) return reply;
   rows_.source().vouch();
   std::vector<Buffer> in_order;
   const Bytes entry = entry_bytes(rows.shape().dtype);
@@ -181,15 +195,15 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
                            ? sums.slice(0, sums.size() / (entry + kNumberBytes) * entry)
                            : sums);
   }
-  return concatenate(in_order);
+  reply.payload = concatenate(in_order);
+  return reply;
 }
 
 template <numeric::Entry E>
-InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffer& x_bytes,
-                                           const wire::ReadParts& request) {
+InputReader::Results InputReader::multiply(const matrix::Rows& rows, const numeric::Scaling& scaling,
+                                           const Buffer& x_bytes, const wire::ReadParts& request) {
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
-  const numeric::Scaling scaling = stored_scaling();
-  const numeric::Summation summation = summation_of(request.task()).value();
+  const numeric::Summation summation = summation_of(request).value();
   if (x.cols > numeric::kFewColumns || request.has_company() ||
       matrix::SharedScan::has_own_kernel(summation)) {
     const wire::Company& company = request.company();
@@ -204,34 +218,39 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
 }
 
 template <numeric::Entry E>
-InputReader::Results InputReader::multiply_with_twins(const matrix::Rows& rows, const Buffer& x_bytes,
-                                                      const wire::ReadParts& request) {
-  const numeric::Summation summation = summation_of(request.task()).value();
+InputReader::Results InputReader::multiply_with_twins(const matrix::Rows& rows,
+                                                      const numeric::Scaling& scaling, const Buffer& x_bytes,
+                                                      const wire::ReadParts& request,
+                                                      const wire::Premises& premises) {
+  const numeric::Summation summation = summation_of(request).value();
   validate((is_by_factors(summation) || summation == numeric::Summation::working) &&
                request.shared().stream() == kCoordinatorsStream,
            "twins share the coordinator's products");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
-  const numeric::Scaling scaling = stored_scaling();
+  const matrix::StripShares::Pass pass{request.shared().pass(),
+                                       checksum(premises.SerializeAsString(), 1 + int(summation))};
   Results results;
   rows.for_each_part([&](const matrix::Part& part) {
-    const auto tell = [&](Index share, const Buffer& sums) {
+    const auto tell = [&](Index number, const matrix::StripShares::Share& share) {
       wire::StripShare message;
       message.set_epoch(epoch_), message.set_pass(request.shared().pass());
-      message.set_part(part.index), message.set_share(share);
+      message.set_part(part.index), message.set_share(number);
+      message.set_basis(share.basis), message.set_content(share.content);
       for (WorkerId other = 0; other < peers_.size(); ++other) {
         if (other != peers_.self() && !peers_.is_lost(other) &&
             std::ranges::count(part.holders, peers_[other].name()) > 0)
-          peers_.tell(other, message, sums, Priority::bulk);
+          peers_.tell(other, message, share.sums, Priority::bulk);
       }
     };
-    results[part.index] = shares_.multiply<E>(rows, part, scaling, x, summation, request.shared().pass(),
+    results[part.index] = shares_.multiply<E>(rows, part, scaling, x, summation, pass,
                                               request.sharing() == wire::ReadParts::BACKWARDS, tell);
   });
   return results;
 }
 
 void InputReader::take_share(const wire::StripShare& message, Buffer sums) {
-  shares_.take(rows_.shape(), message.pass(), message.part(), message.share(), std::move(sums));
+  shares_.take(rows_.shape(), message.pass(), message.part(), message.share(),
+               {std::move(sums), message.basis(), message.content()});
 }
 
 template <numeric::Entry E>
@@ -299,10 +318,9 @@ matrix::Rows InputReader::rows_with(const wire::PlacedParts& orphans) const {
 }
 
 template <numeric::Entry E>
-void InputReader::multiply_adjoint(const matrix::Rows& rows, const wire::ReadParts& request,
-                                   const Buffer& shared) {
-  const Matrix<E> y(shared, rows.shape().n, request.columns());
-  const numeric::Scaling scaling = stored_scaling(shared.view().substr(y.cols * rows.shape().row_size()));
+void InputReader::multiply_adjoint(const matrix::Rows& rows, const numeric::Scaling& scaling,
+                                   const Buffer& y_bytes, const wire::ReadParts& request) {
+  const Matrix<E> y(y_bytes, rows.shape().n, request.columns());
   const auto summation = request.task() == wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED
                              ? numeric::Summation::doubled
                              : numeric::Summation::working;

@@ -38,7 +38,8 @@ class InputReader {
   void expect(std::vector<matrix::Part> parts);
   With<wire::InputRead> pass(const wire::InputPass& request, const Buffer& payload);
   AdjointSums& adjoint_sums() { return adjoint_sums_; }
-  Buffer read_parts(const wire::ReadParts& request, const Buffer& payload);
+  // A product comes with its proof: see proof.hpp.
+  With<wire::PartsRead> read_parts(const wire::ReadParts& request, const Buffer& payload);
   void take_share(const wire::StripShare& message, Buffer sums);
   Broadcast& broadcast() { return broadcast_; }
   // At which it has searched its own rows for neighbours, but for any pause; or zero.
@@ -47,10 +48,12 @@ class InputReader {
  private:
   using Results = std::map<Index, Buffer>;  // by part
   template <numeric::Entry E>
-  Results multiply(const matrix::Rows& rows, const Buffer& x_bytes, const wire::ReadParts& request);
+  Results multiply(const matrix::Rows& rows, const numeric::Scaling& scaling, const Buffer& x_bytes,
+                   const wire::ReadParts& request);
   template <numeric::Entry E>
-  Results multiply_with_twins(const matrix::Rows& rows, const Buffer& x_bytes,
-                              const wire::ReadParts& request);
+  Results multiply_with_twins(const matrix::Rows& rows, const numeric::Scaling& scaling,
+                              const Buffer& x_bytes, const wire::ReadParts& request,
+                              const wire::Premises& premises);
   template <numeric::Entry E>
   Results find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing);
   template <numeric::Entry E>
@@ -62,7 +65,8 @@ class InputReader {
   numeric::Scaling stored_scaling(std::string_view encoded) const;
   With<wire::InputRead> measure_columns(const wire::InputPass& request, const Buffer& encoded_scaling) const;
   template <numeric::Entry E>
-  void multiply_adjoint(const matrix::Rows& rows, const wire::ReadParts& request, const Buffer& shared);
+  void multiply_adjoint(const matrix::Rows& rows, const numeric::Scaling& scaling, const Buffer& y_bytes,
+                        const wire::ReadParts& request);
   matrix::Rows rows_with(const wire::PlacedParts& orphans) const;
   With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
                                 const Buffer& payload);
@@ -73,6 +77,7 @@ class InputReader {
   Peers& peers_;
   const Epoch epoch_;
   const matrix::Rows rows_;
+  const std::uint64_t order_;                     // its checksum
   std::map<Index, const matrix::Part*> planned_;  // those, by index
   std::optional<numeric::Scaling> own_scaling_;
   const std::optional<numeric::Scaling>* scaling_;

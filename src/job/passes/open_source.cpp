@@ -58,11 +58,14 @@ std::shared_ptr<const matrix::Source> open_uploaded(const Services& services, ma
 }  // namespace
 
 matrix::Shape matrix_shape(const Services& services, const pb::Job& job) {
-  if (!job.matrix().has_coding()) return raw_shape(job);
-  const matrix::Shape root(job.matrix().bucket(),
-                           *matrix::read_cut(services.store, job.matrix(), root_order(job)));
-  validate(job.n() >= root.n, "patches make no matrix smaller");
-  return root.grown_to(job.n());
+  const pb::StoredMatrix& stored = job.matrix();
+  matrix::Shape shape =
+      stored.has_coding()
+          ? matrix::Shape(stored.bucket(), *matrix::read_cut(services.store, stored, root_order(job)))
+          : raw_shape(job);
+  validate(job.n() >= shape.n, "patches make no matrix smaller");
+  shape.patches = stored.patched().identity();
+  return shape.grown_to(job.n());
 }
 
 wire::MatrixPlan matrix_plan(const Services& services, const pb::Job& job,

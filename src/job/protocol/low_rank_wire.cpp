@@ -1,6 +1,7 @@
 #include "job/protocol/low_rank_wire.hpp"
 
 #include "numeric/low_rank/substitution.hpp"
+#include "store/store.hpp"
 
 namespace farsolve::job::low_rank {
 
@@ -14,6 +15,17 @@ Analysis decode_analysis(Index n, const Buffer& bytes) {
   Analysis analysis{decode_scaling(pieces[0].view(), n), decode_scaling(pieces[1].view(), n)};
   analysis.decode_order(n, pieces[2]);
   return analysis;
+}
+
+AnalysisName name_of_analysis(const pb::Blob& saved) {
+  return checksum(fmt::to_string(fmt::join(saved.digests(), ""))) | 1;
+}
+
+AnalysisName name_of_analysis(const Buffer& encoded) {
+  pb::Blob as_if_saved;
+  for (Bytes first = 0; first < encoded.size(); first += store::kBlobBlockSize)
+    as_if_saved.add_digests(sha256(encoded.view().substr(first, store::kBlobBlockSize)));
+  return name_of_analysis(as_if_saved);
 }
 
 void encode_holders(const Holders& holders, google::protobuf::RepeatedPtrField<wire::Holders>& encoded) {

@@ -19,6 +19,15 @@ using lu::Holders;
 Buffer encode_analysis(const Analysis& analysis);
 Analysis decode_analysis(Index n, const Buffer& bytes);
 
+// An analysis's origin is only of its tiling, which one with other scales may share. Its name is of all its
+// bytes. Zero is the name that an earlier release gives, which may stand for any.
+using AnalysisName = std::uint64_t;
+AnalysisName name_of_analysis(const Buffer& encoded);
+AnalysisName name_of_analysis(const pb::Blob& saved);
+inline bool may_be_same(AnalysisName one, AnalysisName other) {
+  return one == other || one == 0 || other == 0;
+}
+
 void encode_holders(const Holders& holders, google::protobuf::RepeatedPtrField<wire::Holders>& encoded);
 Holders decode_holders(const google::protobuf::RepeatedPtrField<wire::Holders>& encoded, Index workers);
 

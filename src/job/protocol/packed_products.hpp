@@ -8,14 +8,16 @@
 // any.
 namespace farsolve::job {
 
-// By numeric::Summation.
+// By numeric::Summation. A coarse product is a near one to an earlier release, which refuses unknown tasks.
 inline constexpr std::array kProductTasks{wire::ReadParts::MULTIPLY, wire::ReadParts::MULTIPLY_DOUBLED,
                                           wire::ReadParts::MULTIPLY_SIGNED, wire::ReadParts::MULTIPLY_NEAR,
-                                          wire::ReadParts::MULTIPLY_COARSE};
+                                          wire::ReadParts::MULTIPLY_NEAR};
 
 // Nothing unless the task is a product with A itself.
-inline std::optional<numeric::Summation> summation_of(wire::ReadParts::Task task) {
-  const auto found = std::ranges::find(kProductTasks, task);
+inline std::optional<numeric::Summation> summation_of(const wire::ReadParts& request) {
+  if (request.task() == wire::ReadParts::MULTIPLY_NEAR && request.may_be_coarse())
+    return numeric::Summation::coarse;
+  const auto found = std::ranges::find(kProductTasks, request.task());
   if (found == kProductTasks.end()) return std::nullopt;
   return numeric::Summation(found - kProductTasks.begin());
 }

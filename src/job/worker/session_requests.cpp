@@ -116,13 +116,13 @@ class SessionRequests::Handlers {
         [](EpochSession& session, const auto& request, const Buffer& payload) {
           return session.input().pass(request, payload);
         });
-    serve_in_session<wire::ReadParts, wire::Done, EpochSession>(
+    serve_in_session<wire::ReadParts, wire::PartsRead, EpochSession>(
         [this](EpochSession& session, const auto& request, const Buffer& x) {
-          if (summation_of(request.task())) session.await_scaling();
-          const Buffer results = session.input().read_parts(request, x);
+          if (summation_of(request)) session.await_scaling();
+          const With<wire::PartsRead> reply = session.input().read_parts(request, x);
           if (request.task() == wire::ReadParts::MULTIPLY && request.shared().root() != session.self())
             wait_while_held(session.job_id(), "reading", services_.directory.self().name);
-          return Done{{}, results};
+          return reply;
         });
     serve_in_session<wire::GetChunk, wire::Done, EpochSession>(
         [](EpochSession& session, const auto& request, const Buffer&) {

@@ -1,6 +1,8 @@
 #include "matrix/sources/coded.hpp"
 
+#include <list>
 #include <map>
+#include <mutex>
 
 #include "core/probe.hpp"
 #include "matrix/manifest/stored_parts.hpp"
@@ -9,12 +11,38 @@
 namespace farsolve::matrix {
 namespace {
 
+// The weights of a Sum take a SHA-256 and 32 bytes for each unknown, so a worker keeps the latest few.
+class KnownWeights {
+ public:
+  struct Weights {
+    std::tuple<std::string, Index, Dtype> of;
+    std::once_flag is_made = {};
+    std::optional<codec::Identity> identity = {};
+  };
+
+  std::shared_ptr<Weights> find(const codec::Cut& cut) {
+    constexpr Index kMostUnknowns = 500'000, kMostKept = 32;
+    const std::tuple of(cut.key(), cut.n(), cut.dtype());
+    const auto found = std::ranges::find_if(all_, [&](const auto& one) { return one->of == of; });
+    if (found != all_.end()) return all_.splice(all_.begin(), all_, found), all_.front();
+    Index unknowns = cut.n(), count = 1;
+    all_.remove_if([&](const auto& one) {
+      return (unknowns += std::get<1>(one->of)) > kMostUnknowns || ++count > kMostKept;
+    });
+    return all_.emplace_front(new Weights{of});
+  }
+
+ private:
+  std::list<std::shared_ptr<Weights>> all_;  // the latest first
+};
+
 class CodedSource final : public SlabSource {
  public:
   CodedSource(store::Store& store, Shape shape, std::shared_ptr<const codec::Cut> cut, Bytes room,
               FindHolders find_holders, SpareMemory* budget)
       : SlabSource(std::move(shape), std::move(cut)),
         store_(store),
+        weights_(store.companion<KnownWeights>().find(*this->cut())),
         room_(budget, room, [this] { kept_.clear(); }),
         find_holders_(std::move(find_holders)) {}
 
@@ -29,6 +57,11 @@ class CodedSource final : public SlabSource {
   }
 
  private:
+  const codec::Identity& weights() const override {
+    std::call_once(weights_->is_made, [this] { weights_->identity = codec::identity_of(*cut()); });
+    return *weights_->identity;
+  }
+
   // In any coding.
   std::optional<store::BlockId> copy_here(const Part& slab) const {
     return store_.whole_copy_of(shape().bucket, slab.index, slab.digest);
@@ -75,6 +108,7 @@ class CodedSource final : public SlabSource {
   }
 
   store::Store& store_;
+  const std::shared_ptr<KnownWeights::Weights> weights_;
   mutable SpareMemory::Share room_;
   const FindHolders find_holders_;
   mutable std::map<Index, Buffer> kept_;                             // by slab

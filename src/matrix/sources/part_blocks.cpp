@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "codec/identity/sum.hpp"
 #include "core/api/parts.hpp"
 #include "core/validation.hpp"
 #include "store/coding/block_name.hpp"
@@ -64,14 +65,24 @@ Part part_of(Index index, std::span<const Part> blocks) {
   return part;
 }
 
-PartMark mark_of(const Digest& digest) {
-  PartMark all = 0;
-  for (const Part& block : blocks_of({0, digest})) {
-    PartMark mark = 0;
-    std::memcpy(&mark, block.digest.data(), std::min(sizeof mark, block.digest.size()));
-    all = all * 0x9e3779b97f4a7c15 + mark;
-  }
+Digest content_of(const Part& part) { return content_of(blocks_of(part)); }
+
+Digest content_of(std::span<const Part> blocks) {
+  Digest all;
+  for (const Part& block : blocks) add_content(all, Digest(store::content_of(block.digest)));
   return all;
+}
+
+void add_content(Digest& total, const Digest& more) {
+  if (total.empty() || more.empty()) return void(total += more);
+  codec::Sum sum = codec::Sum::decode(total).value();
+  total = (sum += codec::Sum::decode(more).value()).encode();
+}
+
+PartMark mark_of(const Digest& digest) {
+  PartMark mark = 0;
+  std::memcpy(&mark, digest.data(), std::min(sizeof mark, digest.size()));
+  return mark;
 }
 
 }  // namespace farsolve::matrix

@@ -17,8 +17,15 @@ std::vector<Part> blocks_of(const Part& part);
 // The reverse. A strip's holders are those that have all its slabs, or else those that have most.
 Part part_of(Index index, std::span<const Part> blocks);
 
-// Enough of a part's digest to tell it from another version that an upload may have held. It is the same for
-// all codings of a strip.
+// What a part's numbers are, in any coding: a raw part's SHA-256, or the Sum of a strip's slabs. It is empty
+// if the part is not stored. These throw Failure if a Sum is impossible.
+Digest content_of(const Part& part);
+// Of some of its blocks.
+Digest content_of(std::span<const Part> blocks);
+// For the Sums of tiles, slabs or strips. An empty one is zero.
+void add_content(Digest& total, const Digest& more);
+
+// Enough of a raw part's digest to tell it from another version that an upload may have held.
 using PartMark = std::uint64_t;
 PartMark mark_of(const Digest& digest);
 

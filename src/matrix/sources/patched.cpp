@@ -16,6 +16,7 @@ constexpr Index kMemoryPerWindow = 64;
 // What is known of one matrix, such as its scales, is found by this name.
 Shape named_for(Shape shape, const pb::PatchedMatrix& patched) {
   shape.bucket += "+" + to_hex(patched.identity());
+  shape.patches = patched.identity();
   return shape;
 }
 

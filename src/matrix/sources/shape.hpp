@@ -4,6 +4,7 @@
 
 #include "codec/slabs/cut.hpp"
 #include "core/api/dtype.hpp"
+#include "core/digest.hpp"
 #include "matrix/models/tile.hpp"
 #include "matrix/sources/division.hpp"
 
@@ -47,8 +48,9 @@ struct Shape {
   std::string bucket;  // which names it
   Index n;
   Dtype dtype;
-  Division rows;  // whose groups are the parts
-  Division cols;  // in the order of the tiles
+  Division rows;        // whose groups are the parts
+  Division cols;        // in the order of the tiles
+  Digest patches = {};  // the identity of those that lie over it
 };
 
 }  // namespace farsolve::matrix

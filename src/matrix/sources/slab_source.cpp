@@ -10,16 +10,25 @@ namespace {
 // One is decoded while the next ones come from the disk, or from other workers.
 constexpr Index kSlabsAtOnce = 3;
 
+// By the positions at which its reader takes it, and not by what its slab says.
+codec::Sum sum_of(const Tile& tile, const Shape& shape, const codec::Identity& weights) {
+  return codec::Sum(weights.of_rows(shape.rows.members(tile.first_row, tile.first_row + tile.rows),
+                                    shape.cols.members(tile.first_col, tile.first_col + tile.cols),
+                                    tile.numbers));
+}
+
 }  // namespace
 
 void SlabSource::for_each_tile(const Part& part, const TileVisitor& visit, const TileScan& scan) const {
   const Index first_row = shape_.start(part.index);
   const auto show = [&](auto, std::span<const Index> cols, codec::ConstTile tile) {
-    visit({first_row,
-           tile.shape.rows,
-           shape_.cols.position_of(cols[0]),
-           tile.shape.cols,
-           {tile.data, std::size_t(tile.shape.numbers())}});
+    const Tile placed{first_row,
+                      tile.shape.rows,
+                      shape_.cols.position_of(cols[0]),
+                      tile.shape.cols,
+                      {tile.data, std::size_t(tile.shape.numbers())}};
+    if (part.shown) add_content(*part.shown, sum_of(placed, shape_, weights()).encode());
+    visit(placed);
   };
   for_each_slab(part, scan, [&](const codec::Slab& slab) { slab.decode(show, scan.most_rows).value(); });
 }

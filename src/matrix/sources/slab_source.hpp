@@ -20,6 +20,8 @@ class SlabSource : public Source {
 
   // In any coding.
   virtual Buffer get(const Part& slab, const Part& strip) const = 0;
+  // Those of the cut's key. It is called off the loop.
+  virtual const codec::Identity& weights() const = 0;
   std::vector<Part> slabs_of(const Part& part) const;
   // Zero if it has not been seen.
   static Bytes size_of(const Part& slab);

@@ -18,6 +18,11 @@ struct Part {
   Index index = 0;
   Digest digest;                     // see part_blocks.hpp
   std::vector<std::string> holders;  // that can give it without the network, the best first
+  // Unless it is null, for_each_tile(), read() and scan() put here the content of the stored numbers that
+  // they have really given, before any patch. It must begin empty. See content_of() in part_blocks.hpp.
+  Digest* shown = nullptr;
+
+  Part showing(Digest* content) const { return {index, digest, holders, content}; }
 };
 
 struct TileScan {

@@ -15,6 +15,44 @@ using Fetched = std::pair<Digest, Buffer>;
 // Enough for one worker's share of a lost worker's parts.
 constexpr Bytes kFetchedKept = 96 * kMiB;
 
+// The checksums of numbers that this worker has seen to have their SHA-256. They are ten times cheaper to
+// take again.
+struct SeenParts {
+  static constexpr std::size_t kMostKept = 50'000;
+
+  std::map<Digest, std::uint64_t> checksums;
+};
+
+// Finds the content of a part's numbers as they pass.
+class Witness {
+ public:
+  Witness(SeenParts& seen, const Part& part) : seen_(seen), part_(part) {
+    if (const auto known = seen.checksums.find(part.digest); known != seen.checksums.end())
+      known_ = known->second;
+  }
+
+  // Off the loop. They may begin again.
+  void see(Bytes offset, const Buffer& stretch) {
+    if (offset == 0) checksum_ = 0, digest_ = {};
+    checksum_ = checksum(stretch.view(), checksum_);
+    if (!known_) digest_.add(stretch.view());
+  }
+
+  void testify() {
+    if (known_) return void(*part_.shown = checksum_ == *known_ ? part_.digest : "other numbers");
+    *part_.shown = digest_.finish();
+    if (seen_.checksums.size() >= SeenParts::kMostKept) seen_.checksums.clear();
+    seen_.checksums[*part_.shown] = checksum_;
+  }
+
+ private:
+  SeenParts& seen_;
+  const Part& part_;
+  std::optional<std::uint64_t> known_;
+  std::uint64_t checksum_ = 0;
+  RunningDigest digest_;
+};
+
 class StoredSource final : public Source {
  public:
   StoredSource(store::Store& store, Shape shape, FindHolders find_holders)
@@ -22,10 +60,21 @@ class StoredSource final : public Source {
 
   const Shape& shape() const override { return shape_; }
   Buffer read(const Part& part) const override {
-    return expected_.contains(part.index) ? fetch(part) : store_.get(id_of(part), holders_of(part)).value();
+    const Buffer bytes =
+        expected_.contains(part.index) ? fetch(part) : store_.get(id_of(part), holders_of(part)).value();
+    if (!part.shown) return bytes;
+    Witness witness(store_.companion<SeenParts>(), part);
+    offload(Lane::compute, [&] { witness.see(0, bytes); });
+    return witness.testify(), bytes;
   }
   void scan(const Part& part, Bytes stride, const Scanner& scanner) const override {
-    store_.scan(id_of(part), holders_of(part), stride, scanner).value();
+    if (!part.shown) return store_.scan(id_of(part), holders_of(part), stride, scanner).value();
+    Witness witness(store_.companion<SeenParts>(), part);
+    const auto show = [&](Bytes offset, const Buffer& stretch) {
+      witness.see(offset, stretch), scanner(offset, stretch);
+    };
+    store_.scan(id_of(part), holders_of(part), stride, show).value();
+    witness.testify();
   }
   void read_ahead(const Part& part) const override {
     if (part.holders.empty() || store_.has_whole_copy(id_of(part))) return store_.read_ahead(id_of(part));

@@ -48,8 +48,7 @@ void Faults::follow_team(const Event& event) {
       (reading->task() == wire::ReadParts::MULTIPLY || reading->task() == wire::ReadParts::MULTIPLY_SIGNED ||
        reading->task() == wire::ReadParts::MULTIPLY_ADJOINT ||
        reading->task() == wire::ReadParts::MULTIPLY_ADJOINT_NEAR ||
-       reading->task() == wire::ReadParts::MULTIPLY_NEAR ||
-       reading->task() == wire::ReadParts::MULTIPLY_COARSE))
+       reading->task() == wire::ReadParts::MULTIPLY_NEAR))
     cluster_.announce({Event::kind_of(Event::kProduct), event.to, event.to});
 }
 

@@ -137,7 +137,7 @@ TEST_F(CodedSource, ReadsASlabThatHasComeBackInAnotherCoding) {
   run([&](store::Store&, const Rows& rows) {
     Part located = strip(2, 1);
     ASSERT_NE(located.digest, strip(2).digest);
-    EXPECT_EQ(mark_of(located.digest), mark_of(strip(2).digest));
+    EXPECT_EQ(content_of(located), content_of(strip(2)));
     EXPECT_TRUE(has_its_rows(rows.source(), located));
     const store::Probe other_form("matrix.read_other_form");
     const auto is_elsewhere = [&](const std::string& name) {
@@ -194,22 +194,35 @@ TEST_F(CodedSource, IsMultipliedByTwinsToTheSameBitsWhoeverDoesWhichShare) {
     for (Index j = 0; j < kOrder; ++j) x(j, 1) = std::ldexp(std::sin(double(j)), stored.col_exponents[j]);
     x(2000, 0) = 1;
     const Part& part = rows.parts()[0];
-    std::map<Index, Buffer> told;
+    constexpr std::uint64_t kBasis = 7;
+    std::map<Index, StripShares::Share> told;
     const auto product = [&](StripShares&& shares, Index pass, bool backwards) {
       told.clear();
-      const auto tell = [&](Index share, const Buffer& sums) { told[share] = sums; };
-      return std::string(
-          shares.multiply<double>(rows, part, stored, x, numeric::Summation::working, pass, backwards, tell)
-              .view());
+      const auto tell = [&](Index number, const StripShares::Share& share) { told[number] = share; };
+      Digest shown;
+      const Buffer sums =
+          shares.multiply<double>(rows, part.showing(&shown), stored, x, numeric::Summation::working,
+                                  {pass, kBasis}, backwards, tell);
+      EXPECT_EQ(shown, content_of(part));
+      return std::string(sums.view());
     };
     const std::string alone = product({}, 1, false);
-    const Buffer first_share = told.at(0);
+    const StripShares::Share first_share = told.at(0), second_share = told.at(1);
     EXPECT_EQ(product({}, 1, true), alone);
     for (const Index pass : {1, 2}) {
       StripShares twin;
       twin.take(shape, 1, part.index, 0, first_share);
       EXPECT_EQ(product(std::move(twin), pass, true), alone);
       EXPECT_EQ(told.contains(0), pass == 2) << "only a share of the same pass serves";
+    }
+    // Of other premises, of other entries, and from a release that states neither.
+    for (const StripShares::Share& wrong :
+         {StripShares::Share{second_share.sums, kBasis + 1, first_share.content},
+          second_share,
+          {second_share.sums}}) {
+      StripShares twin;
+      twin.take(shape, 1, part.index, 0, wrong);
+      EXPECT_EQ(product(std::move(twin), 1, true), alone);
     }
     const Index height = shape.rows_in(kStrip);
     const Matrix<double> sums(Buffer::copy_of(alone), height, 4),
@@ -260,6 +273,10 @@ TEST_F(CodedSource, IsSurveyedByEachHolderHoweverItsSlabsCame) {
       EXPECT_EQ(spared.count(), 1);
       // As if the matrix had other numbers there.
       EXPECT_FALSE(surveys["w0000"].strips().known(shape, {kStrip, strip(2).digest}));
+      // Or only other imaginary parts, which the second half of a Sum is of.
+      Part other = strip(kStrip);
+      other.digest[1 + codec::Sum::kBytes / 2] ^= 1;
+      EXPECT_FALSE(surveys["w0000"].strips().known(shape, other));
       return 0;
     });
   });

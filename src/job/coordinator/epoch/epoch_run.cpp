@@ -203,8 +203,8 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
     if (const auto* flaw = std::get_if<AttemptFailure>(&corrected)) return {Verdict::singular, flaw->detail};
     remote = std::get<0>(std::move(corrected)), helpers = nullptr;
   }
-  remote.multiply = [this](numeric::View<const E> x, numeric::Summation summation) {
-    return count_pass(), matrix_.multiply(x, summation);
+  remote.multiply = [this, scaling = remote.scaling](numeric::View<const E> x, numeric::Summation summation) {
+    return count_pass(), matrix_.multiply(scaling, x, summation);
   };
   if (job.matrix().has_coding() && !job.matrix().has_patched()) matrix_.let_twins_share();
   remote.has_near_products = matrix_.shape().is_coded();

@@ -33,8 +33,7 @@ void AnalysisSharing::begin(const Buffer& encoded, bool if_it_still_has_it) {
 void AnalysisSharing::give(WorkerId worker, const Buffer& encoded, const BroadcastTree* tree,
                            bool if_it_still_has_it) {
   worker_group_.await_answer_of(worker);
-  const bool had_it =
-      recovered_.origin != 0 && worker_group_.surviving()[worker].low_rank().origin() == recovered_.origin;
+  const bool had_it = recovered_.is_analysis_of(worker_group_.surviving()[worker].low_rank());
   if (!tree && had_it && !if_it_still_has_it) return;
   wire::AdoptAnalysis request;
   request.mutable_shared()->set_epoch(epoch_);

@@ -29,30 +29,40 @@ Index ring_for_root(const WorkerGroup& worker_group) {
   return std::clamp(sizes[kSitesForRoot - 1], kUsualRing, kLongestRootRing);
 }
 
-PanelDigest best_origin(const WorkerGroup& worker_group, const Checkpoint& checkpoint) {
-  if (checkpoint.head().has_analysis()) return checkpoint.head().origin();
-  if (checkpoint.early().has_analysis()) return checkpoint.early().analysis().basis();
-  std::map<PanelDigest, Index> holdings;
+using AnalysisId = std::pair<PanelDigest, AnalysisName>;
+
+// The checkpoint's, or else the one with most panels. A worker that cannot name its own follows those that
+// can.
+AnalysisId best_analysis(const WorkerGroup& worker_group, const Checkpoint& checkpoint) {
+  if (checkpoint.head().has_analysis())
+    return {checkpoint.head().origin(), name_of_analysis(checkpoint.head().analysis())};
+  if (const auto& early = checkpoint.early().analysis(); checkpoint.early().has_analysis())
+    return {early.basis(), name_of_analysis(early.blob())};
+  std::map<AnalysisId, Index> panels;
   for (const wire::SurvivingState& surviving : worker_group.surviving()) {
-    if (surviving.has_low_rank())
-      holdings[surviving.low_rank().origin()] += surviving.low_rank().panels_size();
+    const wire::LowRankSurvivingState& held = surviving.low_rank();
+    if (surviving.has_low_rank()) panels[{held.origin(), held.analysis_name()}] += held.panels_size();
   }
-  return holdings.empty()
-             ? 0
-             : std::ranges::max_element(holdings, {}, [](const auto& entry) { return entry.second; })->first;
+  if (panels.empty()) return {};
+  const auto best = std::ranges::max_element(panels, {}, [](const auto& entry) { return entry.second; });
+  const auto named = panels.upper_bound({best->first.first, 0});
+  const bool follows =
+      best->first.second == 0 && named != panels.end() && named->first.first == best->first.first;
+  return follows ? named->first : best->first;
 }
 
 // Those of the checkpoint, or else of the worker that got furthest.
 std::vector<PanelDigest> best_links(const WorkerGroup& worker_group, const Checkpoint& checkpoint,
-                                    PanelDigest origin) {
+                                    const RecoveredState& recovered) {
   const auto& saved = checkpoint.head().link_digests();
   if (checkpoint.head().has_analysis()) return {saved.begin(), saved.end()};
-  const auto progress_of = [origin](const wire::SurvivingState& surviving) {
+  const auto progress_of = [&](const wire::SurvivingState& surviving) {
     const wire::LowRankSurvivingState& held = surviving.low_rank();
-    return std::tuple(held.origin() == origin, held.links_size(), held.panels_size());
+    return std::tuple(recovered.is_analysis_of(held), held.links_size(), held.panels_size());
   };
-  const auto& links = std::ranges::max_element(worker_group.surviving(), {}, progress_of)->low_rank().links();
-  return {links.begin(), links.end()};
+  const auto& best = std::ranges::max_element(worker_group.surviving(), {}, progress_of)->low_rank();
+  if (!recovered.is_analysis_of(best)) return {};
+  return {best.links().begin(), best.links().end()};
 }
 
 // A worker's results are of the links that it knows, so they count only if all of those do.
@@ -83,9 +93,9 @@ Holdings holdings_of(const wire::LowRankSurvivingState& surviving, const History
 RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Checkpoint& checkpoint,
                                     const pb::Attempt& attempt) {
   RecoveredState recovered;
-  recovered.origin = best_origin(worker_group, checkpoint);
+  std::tie(recovered.origin, recovered.analysis_name) = best_analysis(worker_group, checkpoint);
   recovered.holdings.resize(worker_group.size());
-  if (attempt.skeleton_levels() > 0) recovered.links = best_links(worker_group, checkpoint, recovered.origin);
+  if (attempt.skeleton_levels() > 0) recovered.links = best_links(worker_group, checkpoint, recovered);
   recovered.history = History(!recovered.links.empty()        ? recovered.links.back()
                               : attempt.skeleton_levels() > 0 ? 0
                                                               : recovered.origin);
@@ -98,7 +108,7 @@ RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Check
   std::vector<PanelId> held;
   for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
     const wire::SurvivingState& surviving = worker_group.surviving()[worker];
-    if (!surviving.has_low_rank() || surviving.low_rank().origin() != recovered.origin) continue;
+    if (!recovered.is_analysis_of(surviving.low_rank())) continue;
     recovered.with_analysis.push_back(worker);
     for (const Index strip : surviving.low_rank().strips()) {
       std::vector<WorkerId>& holders = recovered.strip_holders[strip];
@@ -114,6 +124,9 @@ RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Check
       reports.emplace(panel.digest(), panel);
     }
   }
+  std::ranges::stable_partition(recovered.with_analysis, [&](WorkerId worker) {
+    return worker_group.surviving()[worker].low_rank().analysis_name() != 0;
+  });
   recovered.history.extend_by_longest(held);
   for (const PanelDigest digest : recovered.history.digests())
     recovered.reports.push_back(reports.at(digest));

@@ -6,7 +6,12 @@ namespace farsolve::job::low_rank {
 
 // What is left of an attempt when an epoch begins: one history, and what each worker has of it.
 struct RecoveredState {
+  bool is_analysis_of(const wire::LowRankSurvivingState& held) const {
+    return origin != 0 && held.origin() == origin && may_be_same(held.analysis_name(), analysis_name);
+  }
+
   PanelDigest origin = 0;                                          // of the analysis, if anybody has one
+  AnalysisName analysis_name = 0;                                  // likewise
   std::vector<PanelDigest> links;                                  // of the skeleton rounds
   std::vector<WorkerId> with_links;                                // all of them
   std::map<Index, std::vector<WorkerId>> outcomes, group_factors;  // by group: who has them
@@ -15,7 +20,7 @@ struct RecoveredState {
   std::vector<Holdings> holdings;          // by worker
   std::map<Index, std::vector<WorkerId>> strip_holders;  // by strip: first those that have its fine tiles too
   std::map<Index, WorkerId> gatherers;                   // by strip: who has begun to compress it
-  std::vector<WorkerId> with_analysis;
+  std::vector<WorkerId> with_analysis;                   // first those that know its name
 };
 
 // Takes the longest history that extends the checkpoint, and whose panels some worker has.

@@ -236,6 +236,7 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
   common.set_rows_per_part(job.matrix().rows_per_part());
   assign(common.mutable_worker_group(), worker_group_.peers().all());
   common.set_origin(recovered_.origin);
+  common.set_analysis_name(recovered_.analysis_name);
   common.mutable_source()->set_parts_may_move(job.has_provisional());
   assign(common.mutable_links(), recovered_.links);
   common.set_ring_origin(recovered_.history.origin());
@@ -262,11 +263,16 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   const bool lifted = scheduler::is_fp64_rung(job_journal_.attempt());
   // A fresh attempt can lift what an earlier one has left.
   const bool may_lift = lifted && origin == 0;
-  const bool carried = carried_.analysis && (carried_.analysis_is_lifted == lifted || may_lift) &&
-                       carried_.analysis->scaling.estimated == cross &&
-                       carried_.analysis_for_transpose == for_transpose &&
-                       carried_.analysis_scales == scales &&
-                       (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
+  Buffer encoded;
+  const auto is_recovered = [&] {
+    AnalysisName name = 0;
+    offload(Lane::step, [&] { name = name_of_analysis(encode_analysis(*carried_.analysis)); });
+    return origin == origin_of(tiling()) && may_be_same(name, recovered_.analysis_name);
+  };
+  const bool carried =
+      carried_.analysis && (carried_.analysis_is_lifted == lifted || may_lift) &&
+      carried_.analysis->scaling.estimated == cross && carried_.analysis_for_transpose == for_transpose &&
+      carried_.analysis_scales == scales && (origin == 0 ? carried_.analysis_width == width : is_recovered());
   if (!carried && origin == 0) {
     job_journal_.begin_activity(kOrdering);
     const Recall recall = std::bind_front(&ReplyCache::recall, &carried_.reply_cache);
@@ -294,7 +300,7 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
                                      ? services_.store.get_blob(saved)
                                      : worker_group_.peers().call<wire::Done>(holder, request)->payload;
     if (!bytes && bytes.error().code != Code::unavailable) return lost_checkpoint();
-    carried_.analysis = decode_analysis(n, bytes.value());
+    carried_.analysis = decode_analysis(n, encoded = bytes.value());
     validate(origin_of(tiling()) == origin, "an analysis is the one that was asked for");
   }
   carried_.analysis_width = width;
@@ -307,8 +313,8 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
     lift(matrix_, analysis);
     carried_.analysis = std::move(analysis), carried_.analysis_is_lifted = true;
   }
-  Buffer encoded;
-  offload(Lane::step, [&] { encoded = encode_analysis(*carried_.analysis); });
+  // One that was fetched keeps its bytes, and so its name.
+  if (encoded.empty()) offload(Lane::step, [&] { encoded = encode_analysis(*carried_.analysis); });
   encoded_analysis_ = encoded;
   if (first_step() == 0) job_journal_.job().mutable_progress()->set_steps(tiling().blocks());
   log_time("Ordering", !carried && origin == 0);

@@ -47,11 +47,12 @@ void Compressor::adopt(const Buffer& encoded_analysis) {
   if (factors_.analysis) return;
   Analysis analysis;
   PanelDigest origin = 0;
+  AnalysisName name = 0;
   offload(Lane::compute, [&] {
     analysis = decode_analysis(factors_.n, encoded_analysis);
-    origin = origin_of(analysis.tiling);
+    origin = origin_of(analysis.tiling), name = name_of_analysis(encoded_analysis);
   });
-  factors_.adopt(encoded_analysis, std::move(analysis), origin);
+  factors_.adopt(encoded_analysis, std::move(analysis), origin, name);
   changed_.notify();
 }
 

@@ -28,10 +28,13 @@ Bytes FineHoldings::size() const {
   return size;
 }
 
-void Factors::keep_to(PanelDigest analysis_origin, std::span<const PanelDigest> links,
+void Factors::keep_to(PanelDigest analysis_origin, AnalysisName name, std::span<const PanelDigest> links,
                       const History& history) {
-  if (analysis_origin != origin)
-    analysis.reset(), rounds.reset(), gathering.clear(), strips.clear(), made.clear(), fine = {}, origin = 0;
+  if (analysis_origin != origin || !may_be_same(name, analysis_name)) {
+    if (analysis && analysis_origin == origin) probe("low_rank.dropped_analysis_of_same_tiling");
+    analysis.reset(), rounds.reset(), gathering.clear(), strips.clear(), made.clear(), fine = {};
+    scaling.reset(), origin = analysis_name = 0;
+  }
   if (rounds) rounds->keep_to(links);
   if (!analysis || history.origin() != ring_origin)
     ring_tiling.reset(), engine.reset(), panels.clear(), ring_origin = 0;
@@ -45,12 +48,12 @@ void Factors::keep_to(PanelDigest analysis_origin, std::span<const PanelDigest> 
   });
 }
 
-void Factors::adopt(Buffer encoded, Analysis decoded, PanelDigest digest) {
-  if (analysis && digest == origin) return;
-  keep_to(digest, {}, History(0));
+void Factors::adopt(Buffer encoded, Analysis decoded, PanelDigest digest, AnalysisName name) {
+  if (analysis && name == analysis_name) return;
+  keep_to(digest, name, {}, History(0));
   encoded_analysis = std::move(encoded);
   analysis = std::make_shared<const Analysis>(std::move(decoded));
-  origin = digest;
+  origin = digest, analysis_name = name;
   scaling = analysis->scaling;
   rounds = {lu::skeleton::Plan(origin, analysis->tiling.starts)};
 }
@@ -123,6 +126,7 @@ void Factors::describe(const wire::Fence& fence, wire::SurvivingState& surviving
   iterates.describe(fence.job_id(), surviving);
   wire::LowRankSurvivingState& held = *surviving.mutable_low_rank();
   held.set_origin(origin);
+  held.set_analysis_name(analysis_name);
   for (const auto& [strip, tiles] : strips) held.add_strips(strip);
   for (const auto& [strip, tiles] : fine.strips) held.add_fine_strips(strip);
   for (const auto& [strip, some] : gathering) held.add_begun_strips(strip);

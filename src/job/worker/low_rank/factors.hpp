@@ -40,9 +40,10 @@ struct Factors final : HeldFactors {
 
   // Drops all that is not of this analysis, these links of skeleton rounds and this history of panels, and
   // the columns that the history has finished.
-  void keep_to(PanelDigest analysis_origin, std::span<const PanelDigest> links, const History& history);
+  void keep_to(PanelDigest analysis_origin, AnalysisName name, std::span<const PanelDigest> links,
+               const History& history);
   // Drops everything, unless the analysis is the one that it has.
-  void adopt(Buffer encoded, Analysis decoded, PanelDigest digest);
+  void adopt(Buffer encoded, Analysis decoded, PanelDigest digest, AnalysisName name);
   const Tiling& tiling() const;  // throws Failure before there is an analysis
   // Has the engine and the panels be of this matrix: the compressed one, or the root of the rounds.
   void begin_ring(std::shared_ptr<const Tiling> of, bool is_root, PanelDigest digest, Accuracy accuracy,
@@ -63,6 +64,7 @@ struct Factors final : HeldFactors {
   Buffer encoded_analysis;
   std::shared_ptr<const Analysis> analysis;
   PanelDigest origin = 0;
+  AnalysisName analysis_name = 0;
   std::map<Index, std::shared_ptr<Gathering>> gathering;  // by strip, until it is compressed
   std::map<Index, std::vector<PackedTiles>> strips;       // a rough tile for each column
   std::map<Index, wire::MadeStrip> made;                  // of those

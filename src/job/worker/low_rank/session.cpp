@@ -37,7 +37,8 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
   validate(is_below(n - 1, plan.n()) && (!factors_->analysis || factors_->tiling().n() == n),
            "an attempt keeps its matrix");
   factors_->n = n;
-  factors_->keep_to(plan.origin(), {plan.links().data(), std::size_t(plan.links_size())},
+  factors_->keep_to(plan.origin(), plan.analysis_name(),
+                    {plan.links().data(), std::size_t(plan.links_size())},
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());
   factors_->shortage = Factors::Shortage::none;
@@ -238,8 +239,8 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
                              request.has_backup() ? std::optional(request.backup()) : std::nullopt};
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors.as_remote<E>();
-    system.multiply = [&](numeric::View<const E> x, numeric::Summation summation) {
-      return lane.matrix().multiply(x, summation);
+    system.multiply = [&, scaling = system.scaling](numeric::View<const E> x, numeric::Summation summation) {
+      return lane.matrix().multiply(scaling, x, summation);
     };
     system.has_near_products = input().rows().shape().is_coded();
     system.multiply_adjoint = [&](numeric::View<const E> y) {

@@ -58,6 +58,7 @@ struct Coded final : matrix::SlabSource {
     return codec::join_slab(tiles);
   }
   void read_ahead(const matrix::Part&) const override {}
+  const codec::Identity& weights() const override { throw std::logic_error("nothing here is proved"); }
 
   const codec::Effort effort;
 };
