@@ -1,13 +1,16 @@
 // serve-here: the process behind Python's lu_factor(here=True), which keeps the factors until its input ends.
 //
-// It answers the factorisation, and then each line "N", "T" or "C" on standard input, for which it reads b
-// afresh. An answer is a line of JSON, as from `solve --here`, and then x if it is a solved request's.
+// It answers the factorisation, and then each line on standard input. That has "N", "T" or "C", the rounding
+// of what b was copied from, and in hexadecimal the name of b's file.
+// An answer is a line of JSON, as from `solve --here`, and then x if it is a solved request's.
 
 #include <iostream>
+#include <sstream>
 
 #include "cli/solve_here.hpp"
 #include "client/held/factor.hpp"
 #include "client/upload/uploader.hpp"
+#include "core/digest.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -32,13 +35,18 @@ void serve(const SubmitOptions& options) {
     a = client::open_array(options.files[0], client::Wanted::matrix).value(), scales = open_scales(options);
     client::Submission submission = submission_of(options);
     submission.matrix = a.get(), submission.scales = scales.get();
-    return factors.emplace(submission, machine).solve(client::no_load(a->rows()), Trans::none);
+    return factors.emplace(submission, options.matrix_rounding, machine)
+        .solve(client::no_load(a->rows()), 0, Trans::none);
   };
   if (!answer(machine, false, factor)) return;
   for (std::string line; std::getline(std::cin, line);) {
     answer(machine, true, [&] {
-      const auto b = client::open_array(options.files[1], client::Wanted::rhs).value();
-      return factors->solve(*b, parse_trans(line).value());
+      std::string trans, name;
+      double rounding = 0;
+      if (!(std::istringstream(line) >> trans >> rounding >> name))
+        misuse("the Python package and the farsolve command are of different releases");
+      const auto b = client::open_array(from_hex(name).value(), client::Wanted::rhs).value();
+      return factors->solve(*b, rounding, parse_trans(trans).value());
     });
   }
 }
@@ -51,9 +59,8 @@ void add_serve_here_command(CLI::App& app) {
       *app.add_subcommand("serve-here", "For Python's lu_factor(here=True)")->group("")->callback([=] {
         serve(*options);
       });
-  command.add_option("files", options->files, "A, and the file in which each b will be")
-      ->expected(2)
-      ->required();
+  command.add_option("files", options->files, "A")->expected(1)->required();
+  command.add_option("--matrix-rounding", options->matrix_rounding);
   add_solver_options(command, *options);
 }
 

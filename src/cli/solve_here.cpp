@@ -74,9 +74,9 @@ void solve_here(Invocation& invocation, const SubmitOptions& options, const clie
     if (!options.here)
       bar.say(
           "FARSOLVE_CONFIG names no cluster, so this machine solves the system, and nothing is saved but x");
-    return here::solve(submission, machine, [&](const std::string& activity, double fraction) {
-      bar.show("solving", fraction, 0, activity);
-    });
+    return here::solve(
+        submission, {options.matrix_rounding, options.rhs_rounding}, machine,
+        [&](const std::string& activity, double fraction) { bar.show("solving", fraction, 0, activity); });
   }();
   if (outcome.x) {
     const std::string_view x = client::bytes_of(outcome.x->numbers());

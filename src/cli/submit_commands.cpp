@@ -358,6 +358,8 @@ void add_submit_commands(CLI::App& app, Invocation& invocation) {
   solving.add_flag("--here", options->here,
                    "Solve in this process, with no cluster and no job, and save nothing but x. That is the "
                    "default if FARSOLVE_CONFIG is not set");
+  solving.add_option("--matrix-rounding", options->matrix_rounding)->group("")->needs("--here");
+  solving.add_option("--rhs-rounding", options->rhs_rounding)->group("")->needs("--here");
   solving
       .add_option(
           "-o,--output", options->output,

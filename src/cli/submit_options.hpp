@@ -29,6 +29,8 @@ struct SubmitOptions {
   std::string group;
   bool only_factors = false;
   bool here = false;
+  // Of what A and b were copied from: see here::Origins.
+  double matrix_rounding = 0, rhs_rounding = 0;
 
   std::optional<std::string> model;
   std::string data;

@@ -27,7 +27,7 @@ class KeptFactors::Solver {
   virtual Outcome run(Instant began) = 0;
   // After a run that has solved, for other loads or another transposition. Nothing if that needs other
   // factors.
-  virtual std::optional<Outcome> run_again(const client::Submission& submission) = 0;
+  virtual std::optional<Outcome> run_again(const client::Submission& submission, Origins origins) = 0;
 };
 
 namespace {
@@ -49,7 +49,7 @@ constexpr Index kWidePanelsFrom = 8000, kNarrowPanel = 128;
 
 bool is_computed(const client::RowSource& a) { return dynamic_cast<const client::GeneratedRows*>(&a); }
 
-pb::Job record_of(const client::Submission& submission) {
+pb::Job record_of(const client::Submission& submission, Origins origins) {
   const client::RowSource &a = *submission.matrix, &b = *submission.rhs;
   pb::Job job;
   job.set_n(a.rows());
@@ -60,7 +60,7 @@ pb::Job record_of(const client::Submission& submission) {
   job.set_label(submission.label);
   if (job.n() < kWidePanelsFrom) job.set_panel_width(kNarrowPanel);
   job.mutable_matrix()->set_dtype(a.dtype());
-  job.mutable_matrix()->set_rounding(a.rounding());
+  job.mutable_matrix()->set_rounding(std::max(a.rounding(), origins.matrix_rounding));
   pb::JobOptions& options = *job.mutable_options();
   if (const auto method = parse_method(submission.method, submission.fp64_only).value())
     options.set_method(*method);
@@ -68,9 +68,11 @@ pb::Job record_of(const client::Submission& submission) {
   options.set_panel_width(submission.panel_width);
   options.set_transpose(submission.transpose);
   options.set_conjugate(submission.conjugate);
-  options.set_rhs_rounding(b.rounding());
-  if (const auto stated = submission.entry_error)
-    options.set_entry_error(*stated), job.mutable_matrix()->set_entry_error(*stated);
+  options.set_rhs_rounding(std::max(b.rounding(), origins.rhs_rounding));
+  if (const auto stated = submission.entry_error) {
+    job.mutable_matrix()->set_entry_error(*stated);
+    if (!origins.rhs_came_later) options.set_entry_error(*stated);
+  }
   return job;
 }
 
@@ -78,10 +80,10 @@ pb::Job record_of(const client::Submission& submission) {
 template <numeric::Entry E>
 class Solver final : public KeptFactors::Solver {
  public:
-  Solver(const client::Submission& submission, Machine machine, const Observer& observer)
+  Solver(const client::Submission& submission, Origins origins, Machine machine, const Observer& observer)
       : submission_(submission),
         observer_(observer),
-        job_(record_of(submission)),
+        job_(record_of(submission, origins)),
         pool_(machine.threads),
         rows_(*submission.matrix, is_computed(*submission.matrix), machine.memory, pool_),
         memory_(machine.memory - rows_.held_bytes()) {
@@ -109,10 +111,10 @@ class Solver final : public KeptFactors::Solver {
     return outcome();
   }
 
-  std::optional<Outcome> run_again(const client::Submission& submission) override {
+  std::optional<Outcome> run_again(const client::Submission& submission, Origins origins) override {
     if (has_special_scales() && submission.transpose != submission_.transpose) return std::nullopt;
     submission.matrix->check_unchanged();
-    pb::Job job = record_of(submission);
+    pb::Job job = record_of(submission, origins);
     *job.mutable_matrix() = job_.matrix();
     *job.add_attempts() = attempt();
     Loads<E> loads(*submission.rhs, job);
@@ -301,10 +303,10 @@ class Solver final : public KeptFactors::Solver {
   std::array<std::optional<numeric::Certificate>, 2> certificates_;  // of A, and of its transpose
 };
 
-std::unique_ptr<KeptFactors::Solver> solver_for(const client::Submission& submission, Machine machine,
-                                                const Observer& observer) {
+std::unique_ptr<KeptFactors::Solver> solver_for(const client::Submission& submission, Origins origins,
+                                                Machine machine, const Observer& observer) {
   return job::with_entry(submission.matrix->dtype(), [&]<class E>(E) -> std::unique_ptr<KeptFactors::Solver> {
-    return std::make_unique<Solver<E>>(submission, machine, observer);
+    return std::make_unique<Solver<E>>(submission, origins, machine, observer);
   });
 }
 
@@ -340,30 +342,34 @@ Machine Machine::at_hand() {
   return {threads, std::min(page_cache_size(), half)};
 }
 
-Outcome solve(const client::Submission& submission, Machine machine, const Observer& observer) {
+Outcome solve(const client::Submission& submission, Origins origins, Machine machine,
+              const Observer& observer) {
   const auto kept = keep_idle_buffers(machine.memory / kMemoryPerIdleBuffers);
   return within_memory(submission, [&](Instant began) {
     observer("reading A", 0);
-    return solver_for(submission, machine, observer)->run(began);
+    return solver_for(submission, origins, machine, observer)->run(began);
   });
 }
 
-KeptFactors::KeptFactors(client::Submission submission, Machine machine)
+KeptFactors::KeptFactors(client::Submission submission, double matrix_rounding, Machine machine)
     : given_(std::move(submission)),
+      matrix_rounding_(matrix_rounding),
       machine_(machine),
       idle_buffers_(keep_idle_buffers(machine.memory / kMemoryPerIdleBuffers)) {}
 KeptFactors::~KeptFactors() = default;
 
-Outcome KeptFactors::solve(const client::RowSource& b, Trans trans) {
+Outcome KeptFactors::solve(const client::RowSource& b, double rhs_rounding, Trans trans) {
+  const Origins origins{matrix_rounding_, rhs_rounding, true};
   client::Submission submission = given_;
   submission.rhs = &b;
   submission.transpose = trans != Trans::none, submission.conjugate = trans == Trans::conjugate;
   if (submission.transpose) submission.scales = nullptr;  // they are those of A's unknowns
   return within_memory(submission, [&](Instant began) {
     if (submission.scales != factored_.scales) solver_.reset();
-    if (auto outcome = solver_ ? solver_->run_again(submission) : std::nullopt) return std::move(*outcome);
+    if (auto outcome = solver_ ? solver_->run_again(submission, origins) : std::nullopt)
+      return std::move(*outcome);
     solver_.reset(), factored_ = submission;
-    auto fresh = solver_for(factored_, machine_, [](const std::string&, double) {});
+    auto fresh = solver_for(factored_, origins, machine_, [](const std::string&, double) {});
     Outcome outcome = fresh->run(began);
     if (outcome.x) solver_ = std::move(fresh);
     return outcome;

@@ -23,12 +23,20 @@ struct Outcome {
   double readings = 0;                    // of the matrix's source
 };
 
+// The rounding of the forms that A and b had before they were copied, which their files do not show.
+struct Origins {
+  double matrix_rounding = 0, rhs_rounding = 0;
+  // As for a load case, a statement that the entries are exact was made before this b, and not of it.
+  bool rhs_came_later = false;
+};
+
 // Is told what is begun, and how much of the usual time has then passed.
 using Observer = std::function<void(const std::string& activity, double fraction)>;
 
 // Of the submission it takes the matrix, b, the scales and the solver's options. Throws Failure if those are
 // invalid, if a file changes meanwhile, or if the machine has too little memory.
-Outcome solve(const client::Submission& submission, Machine machine, const Observer& observer);
+Outcome solve(const client::Submission& submission, Origins origins, Machine machine,
+              const Observer& observer);
 
 // The same for one b after another. It factors for the first, and again only if those factors fall short.
 class KeptFactors {
@@ -36,14 +44,15 @@ class KeptFactors {
   class Solver;
 
   // It ignores the submission's b and transposition. The matrix and the scales must outlive it.
-  KeptFactors(client::Submission submission, Machine machine);
+  KeptFactors(client::Submission submission, double matrix_rounding, Machine machine);
   ~KeptFactors();
 
   // Every pass compares A's rows with their first reading, so this throws Failure once they have changed.
-  Outcome solve(const client::RowSource& b, Trans trans);
+  Outcome solve(const client::RowSource& b, double rhs_rounding, Trans trans);
 
  private:
   const client::Submission given_;
+  const double matrix_rounding_;
   const Machine machine_;
   const std::shared_ptr<void> idle_buffers_;
   client::Submission factored_;  // whose b is gone

@@ -6,6 +6,7 @@ import pickle
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import h5py
 import numpy as np
 import pytest
 from common import Example
@@ -94,3 +95,51 @@ def test_its_process_ends_with_it_and_its_death_is_an_error() -> None:
     lu._process.kill()
     with pytest.raises(farsolve.Unavailable, match="code -9"):
         lu.solve(numbers(N))
+
+
+def test_loads_in_hdf5_mean_what_they_do_to_a_solve(scratch: Path) -> None:
+    a, loads = numbers(N, N), numbers(N, N)[::-1]
+    packed = np.random.default_rng(1).integers(-10**9, 10**9, N).astype("i4")
+    with (h5py.File(scratch / "loads.h5", "w") as file, h5py.File(scratch / "loads.nc", "w") as netcdf,
+          farsolve.lu_factor(a, here=True) as lu):
+        netcdf.attrs["_NCProperties"] = np.bytes_("version=2,netcdf=4.9.0,hdf5=1.10.8")
+        netcdf["packed"], file["matlab"] = packed, loads.T
+        netcdf["packed"].attrs.update(scale_factor=1e-6, add_offset=5.0)
+        file["matlab"].attrs["MATLAB_class"] = np.bytes_("double")
+        file.create_dataset("unwritten", (N,), "f8", chunks=(10,))[:10] = 1
+        with pytest.raises(farsolve.InvalidInput):
+            lu.solve(file["unwritten"])
+        assert_as_scipy(lu.solve(netcdf["packed"]), a, packed * 1e-6 + 5)
+        assert_as_scipy(lu.solve(file["matlab"]), a, loads)
+
+
+def test_calling_the_matrix_exact_says_nothing_of_later_loads() -> None:
+    u, _, v = np.linalg.svd(numbers(100, 100))
+    a = u * np.logspace(0, -9, 100) @ v
+    b = a @ (2 + np.cos(np.arange(100)))
+    with farsolve.lu_factor(a, here=True, entry_error=0) as lu:
+        assert np.allclose(a @ lu.solve(b), b)
+        for load in b.astype("f4"), np.array([float(f"{each:.5e}") for each in b]):
+            with pytest.raises(np.linalg.LinAlgError, match="not determined"):
+                lu.solve(load)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_the_rounding_of_a_dataset_counts_for_it_alone(scratch: Path) -> None:
+    u, _, _ = np.linalg.svd(numbers(100, 100))
+    a = u * np.logspace(0, -9, 100) @ u.T
+    with h5py.File(scratch / "single.h5", "w") as file:
+        file["a"], file["soft"], file["stiff"] = a.astype("f4"), u[:, -1].astype("f4"), u[:, 0].astype("f4")
+        assert_as_scipy(farsolve.solve(a, file["soft"], here=True), a, file["soft"][:], 0, 1e-4)
+        for matrix, load in (a, file["stiff"]), (file["a"], u[:, -1]):
+            with pytest.raises(np.linalg.LinAlgError, match="not determined"):
+                farsolve.solve(matrix, load, here=True)
+
+
+@pytest.mark.parametrize("libver", ["earliest", "latest"])
+def test_a_file_that_the_program_has_open_for_writing_serves_each_solve(scratch: Path, libver: str) -> None:
+    a, b = numbers(N, N), numbers(N)
+    with h5py.File(scratch / "model.h5", "w", libver=libver) as file:
+        file["K"] = a
+        with farsolve.lu_factor(f"{scratch}/model.h5:K,order=C", here=True) as lu:
+            assert_as_scipy(lu.solve(b), a, b)

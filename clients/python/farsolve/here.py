@@ -48,13 +48,13 @@ def _stays_single(source: Source) -> bool:
     return isinstance(source, InMemory) and source.description["float32"]
 
 
-def _hidden_rounding(source: Source) -> float:
+def hidden_rounding(source: Source) -> float:
     """What its copy does not show: single precision that was widened, or what netCDF has unpacked."""
     is_widened = source.description.get("float32") and not _stays_single(source)
     return float(max(source.description.get("rounding", 0), 2**-23 if is_widened else 0))
 
 
-def copy(source: Source, name: str, file: IO[bytes]) -> None:
+def _copy(source: Source, name: str, file: IO[bytes]) -> None:
     single = np.dtype("<c8" if source.dtype.kind == "c" else "<f4")
     dtype = single if _stays_single(source) else source.dtype
     shape = (source.width,) * 2 if isinstance(source, Yielded) else source.shape or ()
@@ -71,18 +71,38 @@ def copy(source: Source, name: str, file: IO[bytes]) -> None:
 
 
 def _flags(options: Json, sources: dict[str, Source]) -> list[str]:
-    rounding = max(_hidden_rounding(sources[name]) for name in ("A", "b") if name in sources)
-    stated = options["entry_error"]
-    if rounding and (stated is None or stated > 1e-15):
-        stated = max(stated or 0, rounding)
     values = {name: options[name] or None for name in ("method", "precision", "panel_width", "label")}
-    values["entry_error"] = stated
+    values["entry_error"] = options["entry_error"]
+    for option, name in ("matrix_rounding", "A"), ("rhs_rounding", "b"):
+        values[option] = name in sources and hidden_rounding(sources[name]) or None
     return [*(f"--{name.replace('_', '-')}={value}" for name, value in values.items() if value is not None),
             *(f"--{name}" for name in ("transpose", "conjugate") if options[name])]
 
 
 def scratch_folder() -> str:
     return os.environ.get("TMPDIR") or "/var/tmp"  # not /tmp, which is often in memory
+
+
+def _path_of(file: IO[bytes]) -> str:
+    return f"/proc/self/fd/{file.fileno()}"
+
+
+def _own_path(source: File) -> str:
+    return os.path.join(os.curdir, os.fsdecode(bytes(source.description["path"])))
+
+
+def path_for(source: Source, name: str, room: IO[bytes]) -> str:
+    """At which the command reads it: its own, or that of `room`, into which it is then copied."""
+    if isinstance(source, File):
+        return _own_path(source)
+    room.seek(0)
+    room.truncate()
+    try:
+        _copy(source, name, room)
+    except OSError as problem:
+        problem.add_note(f"here=True copies {name} to {scratch_folder()}. TMPDIR chooses another folder.")
+        raise
+    return _path_of(room)
 
 
 class Call:
@@ -95,14 +115,14 @@ class Call:
         self.copies: dict[str, str] = {}  # the names of those that are copies, by their paths
         self.descriptors: list[int] = []
 
-    def add_copy(self, name: str, file: IO[bytes]) -> None:
+    def lend(self, name: str, file: IO[bytes]) -> None:
         self.descriptors.append(file.fileno())
-        self.paths[name] = f"/proc/self/fd/{file.fileno()}"
-        self.copies[self.paths[name]] = name
+        self.copies[_path_of(file)] = name
 
     def words(self, *first: str) -> list[str]:
         scales = [f"--scales={self.paths['scales']}"] if "scales" in self.paths else []
-        return [self._program, *first, self.paths["A"], self.paths["b"], *self.flags, *scales]
+        files = [self.paths[name] for name in ("A", "b") if name in self.paths]
+        return [self._program, *first, *files, *self.flags, *scales]
 
 
 def prepare(sources: dict[str, Source], options: Json, held: ExitStack) -> Call:
@@ -110,17 +130,13 @@ def prepare(sources: dict[str, Source], options: Json, held: ExitStack) -> Call:
     check_none_is_empty(sources)
     if isinstance(a := sources["A"], Yielded) and not a.width:
         raise InvalidInput("the blocks of A have no entries")
-    call, scratch = Call(), scratch_folder()
+    call = Call()
     for name, source in sources.items():
         if isinstance(source, File):
-            call.paths[name] = os.path.join(os.curdir, os.fsdecode(bytes(source.description["path"])))
+            call.paths[name] = _own_path(source)
             continue
-        try:
-            copy(source, name, file := held.enter_context(tempfile.TemporaryFile(dir=scratch)))
-        except OSError as problem:
-            problem.add_note(f"here=True copies {name} to {scratch}. TMPDIR chooses another folder.")
-            raise
-        call.add_copy(name, file)
+        call.lend(name, room := held.enter_context(tempfile.TemporaryFile(dir=scratch_folder())))
+        call.paths[name] = path_for(source, name, room)
     call.flags = _flags(options, sources)
     return call
 

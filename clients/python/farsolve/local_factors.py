@@ -9,22 +9,35 @@ import tempfile
 import threading
 import weakref
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
-from typing import TYPE_CHECKING, Any, NoReturn
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from . import held, here
-from .arrays import Array, as_array
+from .arrays import Array
+from .blocks import Blocks
 from .deadline import Deadline
 from .errors import InvalidInput, Timeout, Unavailable
-from .inputs import open_loads_of_known_shape
-from .sources import Source
+from .inputs import Numbers, open_loads, open_loads_of_known_shape, open_matrix
 from .status import Json
 
 if TYPE_CHECKING:
     from scipy.sparse.linalg import LinearOperator
+
+T = TypeVar("T")
+
+
+class _Opening(ExitStack):
+    """Of A. A copy that it makes lasts as long as the factors. A lock that it takes from h5py goes back."""
+
+    def __init__(self, lasting: ExitStack) -> None:
+        super().__init__()
+        self._lasting = lasting
+
+    def enter_context(self, cm: AbstractContextManager[T]) -> T:
+        return self._lasting.enter_context(cm)
 
 
 def _end(process: subprocess.Popen[bytes], parent: int, files: ExitStack) -> None:
@@ -39,22 +52,24 @@ class LocalFactors:
 
     It unpacks as SciPy's `lu, piv`. Threads may share it, but no other process can."""
 
-    def __init__(self, sources: dict[str, Source], options: Json, deadline: Deadline) -> None:
+    def __init__(self, a: Numbers | Blocks, scales: Numbers | None, options: Json,
+                 deadline: Deadline) -> None:
         self._turn, self._parent = threading.Lock(), os.getpid()
-        with ExitStack() as files:
+        with ExitStack() as files, _Opening(files) as opening:
             self._b = files.enter_context(tempfile.TemporaryFile(dir=here.scratch_folder()))
             self._said = files.enter_context(tempfile.TemporaryFile(dir=here.scratch_folder()))
+            sources = {"A": open_matrix(a, opening), **open_loads(None, scales, opening)}
             call = here.prepare(sources, options, files)
-            call.add_copy("b", self._b)
+            call.lend("b", self._b)
             self._copies = call.copies
             # In a session of its own, so that Ctrl-C at a prompt leaves the factors alone.
             self._process = subprocess.Popen(
                 call.words("serve-here"), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self._said,
                 pass_fds=call.descriptors, start_new_session=True)
             self._finalizer = weakref.finalize(self, _end, self._process, self._parent, files.pop_all())
-        with self._exchange(deadline):
-            outcome = self._receive()
-            here.check_outcome(outcome, self._copies)
+            with self._exchange(deadline):
+                outcome = self._receive()
+                here.check_outcome(outcome, self._copies)
         self.n: int = outcome["n"]
         self.dtype = np.dtype(outcome["matrix_dtype"])
         self.condition_estimate: float = outcome["condition_estimate"]
@@ -62,11 +77,11 @@ class LocalFactors:
     def solve(self, b: ArrayLike, trans: int = 0, *, timeout: float | None = None) -> Array:
         """As farsolve.lu_solve. A timeout or Ctrl-C during the solve ends the factors too."""
         deadline = Deadline(timeout)
-        request = held.letter_of(trans).encode() + b"\n"
+        letter = held.letter_of(trans)
         if os.getpid() != self._parent:
             raise InvalidInput("factors from here=True serve only the process that made them")
         with ExitStack() as open_files:
-            source = open_loads_of_known_shape(as_array(b, "b"), open_files)
+            source = open_loads_of_known_shape(b, open_files)
             x = np.empty(source.shape or (), np.result_type(self.dtype, source.dtype))
             if len(x) != self.n:
                 raise InvalidInput(f"b has the wrong length: it has {len(x)} rows, and A has {self.n}")
@@ -75,9 +90,8 @@ class LocalFactors:
             with self._turn:
                 if not self._finalizer.alive:
                     raise InvalidInput("these factors have been freed, or a solve on them was interrupted")
-                self._b.seek(0)
-                self._b.truncate()
-                here.copy(source, "b", self._b)
+                path = os.fsencode(here.path_for(source, "b", self._b))
+                request = f"{letter} {here.hidden_rounding(source)!r} {path.hex()}\n".encode()
                 with self._exchange(deadline):
                     assert self._process.stdin
                     with suppress(BrokenPipeError):  # its end shows in the reply
@@ -120,7 +134,11 @@ class LocalFactors:
         replies: Any = self._process.stdout
         if (line := replies.readline()).endswith(b"\n"):
             outcome: Json = json.loads(line)
-            if x is None or outcome.get("state") != "solved" or replies.readinto(x.data) == x.nbytes:
+            if x is None or outcome.get("state") != "solved":
+                return outcome
+            if (outcome["n"] * outcome["rhs_count"], outcome["dtype"]) != (x.size, x.dtype.name):
+                raise InvalidInput(f"b seemed to be {x.shape}, and its file holds other numbers")
+            if replies.readinto(x.data) == x.nbytes:
                 return outcome
         code = self._process.wait()
         self._said.seek(0)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations  # or help() would spell out every alias
 
-from contextlib import ExitStack
 from typing import Any, Literal, overload
 
 from numpy.typing import ArrayLike
@@ -13,7 +12,7 @@ from .client import Client
 from .deadline import Deadline
 from .errors import InvalidInput
 from .factors import Factors
-from .inputs import Numbers, open_loads, open_matrix
+from .inputs import Numbers
 from .job import Method, Precision, job_options
 from .local_factors import LocalFactors
 from .model import Model
@@ -59,10 +58,7 @@ def _factor_here(a: Numbers | Blocks, *, method: Method = "auto", precision: Pre
                  timeout: float | None = None) -> LocalFactors:
     deadline = Deadline(timeout)
     options = job_options(method, precision, panel_width, False, False, entry_error, None, label, "")
-    with ExitStack() as open_files:
-        sources = {"A": open_matrix(a, open_files), **open_loads(None, scales, open_files)}
-        factors = LocalFactors(sources, options, deadline)
-    return factors
+    return LocalFactors(a, scales, options, deadline)
 
 
 def lu_solve(lu_and_piv: Factors | LocalFactors | tuple[Factors | LocalFactors, ...], b: ArrayLike,
