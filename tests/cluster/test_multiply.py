@@ -135,3 +135,14 @@ def test_spread_matrices_give_right_products_while_a_reader_is_killed(new_cluste
         finally:
             enough = len(made) + 6
         products.result()
+
+
+@pytest.mark.parametrize("resident_share", [0, 0.25])
+def test_no_term_is_lost_beside_a_huge_one(new_cluster: NewCluster, resident_share: float) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=0, settings={"resident_share": resident_share})
+    a = np.triu(np.tril(numbers(N, N), 1), -1) + 6 * np.eye(N)
+    a[0, 0], a[0, -1] = 1e30, 1e-295
+    x = np.column_stack([np.logspace(-250, 250, N), np.eye(N)[0], np.eye(N)[-1]])
+    with farsolve.Client(cluster.config).lu_factor(a) as lu:
+        for trans in 0, 1:
+            assert_is_product(lu.multiply(x, trans), a, x, trans)

@@ -12,6 +12,7 @@
 #include "numeric/stated_scaling.hpp"
 #include "numeric/system/adjoint_products.hpp"
 #include "numeric/system/doubled_products.hpp"
+#include "numeric/system/plain_product.hpp"
 #include "numeric/verdict/local_system.hpp"
 
 namespace farsolve::job {
@@ -256,11 +257,14 @@ HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Preci
     numeric::RemoteSystem<E> system = system_of<T>(a, scaling, lu, threads);
     run_in_fibers(system);
     system.seed = seed_of(job);
+    const auto multiply_unscaled = [a, plain = numeric::without_row_scales(scaling)](View<const E> x) {
+      return a->multiply(plain, x, Summation::working);
+    };
     const auto answering = [&](double roundoff) {
       system.factor_roundoff = roundoff;
       return held_system<E>(services, described,
                             {system, std::bind_front(&WholeMatrix<E>::transposed_scaling, a),
-                             std::bind_front(&WholeMatrix<E>::multiply_adjoint, a)});
+                             std::bind_front(&WholeMatrix<E>::multiply_adjoint, a), multiply_unscaled});
     };
     // Factors in FP64 have the last word, so each search judges the matrix anew. Taken for ones in FP32, they
     // need not.

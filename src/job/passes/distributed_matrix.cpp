@@ -168,7 +168,7 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
   // A copy, since it may be replaced while it waits.
   if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene(is_light);
-  const bool is_shared = twins_share_ && (summation == Summation::working || is_light) &&
+  const bool is_shared = twins_share_ && (task == wire::ReadParts::MULTIPLY || is_light) &&
                          !common.has_company() &&
                          shared.size() <= matrix::kMostSharedColumns * shape_.row_size() &&
                          matrix::blocks_of(decode(parts_[0].block)).size() > 1;
@@ -396,6 +396,20 @@ std::vector<numeric::RowSize> DistributedMatrix::measure_rows(const numeric::Sca
 
 template <numeric::Entry E>
 numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summation) {
+  return multiply_as(kProductTasks.at(std::size_t(summation)), x);
+}
+
+template <numeric::Entry E>
+std::optional<numeric::Products<E>> DistributedMatrix::multiply_unscaled(View<const E> x) {
+  const auto products = capture([&] { return multiply_as(wire::ReadParts::MULTIPLY_UNSCALED, x); });
+  if (products || products.error().message.find("a pass has a known task") == std::string::npos)
+    return products.value();
+  return std::nullopt;
+}
+
+template <numeric::Entry E>
+numeric::Products<E> DistributedMatrix::multiply_as(wire::ReadParts::Task task, View<const E> x) {
+  const Summation summation = summation_of(task).value();
   const bool doubled = summation == Summation::doubled;
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}, {x.rows, doubled ? x.cols : 0}};
   if (summation == Summation::only_signed)
@@ -403,13 +417,13 @@ numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summ
   const auto take = [&](Index part, const Buffer& result) {
     place_rows(unpack<E>(result, shape_.rows_in(part), x.cols, summation), products, shape_.rows_of(part));
   };
-  read_parts(kProductTasks.at(std::size_t(summation)), by_positions(x, shape_.cols).buffer(),
-             x.cols * bytes_per_sum<E>(summation), take);
+  read_parts(task, by_positions(x, shape_.cols).buffer(), x.cols * bytes_per_sum<E>(summation), take);
   return products;
 }
 
 #define INSTANTIATE(E)                                                                                      \
   template numeric::Products<E> DistributedMatrix::multiply(View<const E>, Summation);                      \
+  template std::optional<numeric::Products<E>> DistributedMatrix::multiply_unscaled(View<const E>);         \
   template numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&, View<const E>, \
                                                                     Summation);
 using numeric::Complex;

@@ -58,6 +58,9 @@ class DistributedMatrix {
   template <numeric::Entry E>
   numeric::Products<E> multiply_adjoint(const numeric::Scaling& scaling, numeric::View<const E> y,
                                         numeric::Summation summation);
+  // A·X and |A|·|X|. Nothing if a reader is of a release that cannot form them.
+  template <numeric::Entry E>
+  std::optional<numeric::Products<E>> multiply_unscaled(numeric::View<const E> x);
   // In one pass, which reads only what the workers have not surveyed.
   numeric::Equilibrations equilibrate();
   // These two are for an attempt with borrowed factors. The products are then in that scaling.
@@ -69,6 +72,8 @@ class DistributedMatrix {
   numeric::ScalingPasses scaling_passes();
 
  private:
+  template <numeric::Entry E>
+  numeric::Products<E> multiply_as(wire::ReadParts::Task task, numeric::View<const E> x);
   using Deal = std::map<WorkerId, std::vector<const PlacedPart*>>;  // to all workers that are not lost
 
   wire::InputPass request_for(wire::InputPass::Task task, const Deal& deal) const;

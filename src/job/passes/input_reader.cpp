@@ -16,6 +16,7 @@
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/low_rank/panel.hpp"
 #include "numeric/system/adjoint_products.hpp"
+#include "numeric/system/plain_product.hpp"
 #include "numeric/transposed_scaling.hpp"
 
 namespace farsolve::job {
@@ -188,10 +189,12 @@ template <numeric::Entry E>
 InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffer& x_bytes,
                                            const wire::ReadParts& request) {
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
-  const numeric::Scaling scaling = stored_scaling();
+  const bool is_scaled = request.task() != wire::ReadParts::MULTIPLY_UNSCALED;
+  const numeric::Scaling scaling =
+      is_scaled ? stored_scaling() : numeric::without_row_scales(stored_scaling());
   const numeric::Summation summation = summation_of(request.task()).value();
-  if (x.cols > numeric::kFewColumns || request.has_company() ||
-      matrix::SharedScan::has_own_kernel(summation)) {
+  if (is_scaled && (x.cols > numeric::kFewColumns || request.has_company() ||
+                    matrix::SharedScan::has_own_kernel(summation))) {
     const wire::Company& company = request.company();
     validate(company.patience_s() >= 0 && company.patience_s() <= kUntilDone.count(), "patience ends");
     return scan_.multiply(rows.parts(), scaling, x, summation,

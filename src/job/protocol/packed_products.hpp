@@ -15,6 +15,7 @@ inline constexpr std::array kProductTasks{wire::ReadParts::MULTIPLY, wire::ReadP
 
 // Nothing unless the task is a product with A itself.
 inline std::optional<numeric::Summation> summation_of(wire::ReadParts::Task task) {
+  if (task == wire::ReadParts::MULTIPLY_UNSCALED) return numeric::Summation::working;
   const auto found = std::ranges::find(kProductTasks, task);
   if (found == kProductTasks.end()) return std::nullopt;
   return numeric::Summation(found - kProductTasks.begin());

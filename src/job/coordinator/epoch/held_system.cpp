@@ -60,15 +60,17 @@ class Answerer {
   }
 
  private:
-  // Aᵀ·X = conj(Aᴴ·conj(X)), and Sᴴ = C·Aᴴ·R.
+  numeric::Products<E> products(bool is_adjoint, numeric::View<const E> x) const {
+    const std::vector<int> zeros(x.rows);
+    if (is_adjoint) return matrix_.multiply_adjoint({zeros, zeros}, x, numeric::Summation::working);
+    const auto products = matrix_.multiply_unscaled(x);
+    return products ? *products : numeric::unscaled_products(matrix_.system, x);
+  }
+
+  // Aᵀ·X = conj(Aᴴ·conj(X))
   HeldAnswer multiply(const pb::Job& job, const Buffer& x) const {
-    const numeric::RemoteSystem<E>& system = matrix_.system;
-    const numeric::Scaling& scaling = system.scaling;
-    numeric::ScaledMatrix<E> scaled{system.multiply, {}, scaling.row_exponents, system.compute};
-    if (job.options().transpose()) {
-      scaled = {std::bind_front(matrix_.multiply_adjoint, std::cref(scaling)), scaling.row_exponents,
-                scaling.col_exponents, system.compute};
-    }
+    const numeric::PlainMatrix<E> m{std::bind_front(&Answerer::products, this, job.options().transpose()),
+                                    matrix_.system.compute};
     const auto turned = [&](numeric::View<const E> from) {
       const Matrix<E> to = numeric::transposed<E>(from);
       if (job.options().transpose() && !job.options().conjugate())
@@ -78,7 +80,7 @@ class Answerer {
     Matrix<E> columns;
     offload(Lane::io,
             [&] { columns = turned(Matrix<E>(x, job.rhs_count() * columns_per_rhs(job), job.n())); });
-    const Matrix<E> y = numeric::plain_product<E>(scaled, columns);
+    const Matrix<E> y = numeric::plain_product<E>(m, columns);
     HeldAnswer product{{.verdict = Verdict::solved}};
     product.findings.passes = 1;
     offload(Lane::io, [&] { product.x = turned(y).buffer(), product.x_sha256 = sha256(product.x.view()); });

@@ -25,6 +25,8 @@ struct FactoredMatrix {
   std::function<const numeric::TransposedScaling&()> transposed_scaling;
   std::function<numeric::Products<E>(const numeric::Scaling&, numeric::View<const E>, numeric::Summation)>
       multiply_adjoint;
+  // A·X and |A|·|X|, unless an earlier release stands in the way.
+  std::function<std::optional<numeric::Products<E>>(numeric::View<const E>)> multiply_unscaled;
 };
 
 // The job's last attempt describes the factors. `services` must outlive the result.
