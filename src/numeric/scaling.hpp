@@ -37,6 +37,8 @@ struct Scaling {
   std::vector<int> unmended_row_exponents = {};
   // From a part of the entries. Both norms are then lower bounds, and S may have larger entries than 2.
   bool estimated = false;
+  // With stated sizes, the exponents that there would be without. They show what the sizes have to explain.
+  std::vector<int> unstated_row_exponents = {}, unstated_col_exponents = {};
 
   void set_norm_inf(Wide norm) {
     norm_inf_exponent = std::isnormal(norm) ? std::ilogb(norm) : 0;

@@ -10,7 +10,11 @@ TransposedScaling for_transpose(const ScalingPasses& passes, const std::vector<i
   const ColumnSizes equations = passes.measure_columns({sizes, zeros});
   TransposedScaling scaling(equations, passes.measure_rows(equations.scaling()));
   scaling.of_transpose.size_exponents = sizes;
-  scaling.of_transpose.set_norm_inf(passes.measure_columns({zeros, zeros}).largest_sum());
+  const ColumnSizes as_sent = passes.measure_columns({zeros, zeros});
+  scaling.of_transpose.set_norm_inf(as_sent.largest_sum());
+  const Scaling unstated = TransposedScaling(as_sent, passes.measure_rows(as_sent.scaling())).of_transpose;
+  scaling.of_transpose.unstated_row_exponents = unstated.row_exponents;
+  scaling.of_transpose.unstated_col_exponents = unstated.col_exponents;
   return scaling;
 }
 
@@ -30,7 +34,10 @@ TransposedScaling for_stored(const ScalingPasses& passes, const std::vector<int>
   for (const RowSize& row : passes.measure_rows({zeros, zeros})) {
     row.check();
     norm_inf = std::max(norm_inf, row.sum * wide_power_of_two(-int(row.exponent)));
+    scaling.unstated_row_exponents.push_back(int(row.exponent));
   }
+  scaling.unstated_col_exponents =
+      passes.measure_columns({scaling.unstated_row_exponents, zeros}).scaling().col_exponents;
   scaling.set_norm_inf(norm_inf);
   return {{}, scaling, balancing};
 }

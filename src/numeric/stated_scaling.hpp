@@ -21,7 +21,7 @@ struct ScalingPasses {
   static ScalingPasses of(RowBlock<E> a);
 };
 
-// In three passes. The equations' Scaling is `of_transpose` if they are those of Aᵀ, and otherwise
+// In four passes. The equations' Scaling is `of_transpose` if they are those of Aᵀ, and otherwise
 // `of_stored`.
 TransposedScaling stated_scaling(const ScalingPasses& passes, const std::vector<int>& size_exponents,
                                  bool transpose);

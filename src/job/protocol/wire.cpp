@@ -61,6 +61,8 @@ Buffer encode(const numeric::Scaling& scaling) {
   message.set_exponents(encode_exponents(scaling.row_exponents) + encode_exponents(scaling.col_exponents));
   message.set_size_exponents(encode_exponents(scaling.size_exponents));
   message.set_unmended_row_exponents(encode_exponents(scaling.unmended_row_exponents));
+  message.set_unstated_row_exponents(encode_exponents(scaling.unstated_row_exponents));
+  message.set_unstated_col_exponents(encode_exponents(scaling.unstated_col_exponents));
   message.set_estimated(scaling.estimated);
   message.set_norm1(scaling.norm1);
   message.set_norm_inf(scaling.norm_inf);
@@ -75,7 +77,9 @@ numeric::Scaling decode_scaling(std::string_view bytes, Index n) {
     return some.empty() || std::ssize(some) == size;
   };
   if (!parse_bounded(bytes, message) || std::ssize(message.exponents()) != 2 * size ||
-      !is_all_or_none(message.size_exponents()) || !is_all_or_none(message.unmended_row_exponents()))
+      !is_all_or_none(message.size_exponents()) || !is_all_or_none(message.unmended_row_exponents()) ||
+      !is_all_or_none(message.unstated_row_exponents()) ||
+      message.unstated_col_exponents().size() != message.unstated_row_exponents().size())
     throw Failure(error(Code::corrupt, "the matrix's scaling arrived damaged"));
   const std::string_view exponents = message.exponents();
   return {.row_exponents = decode_exponents(exponents.substr(0, size)),
@@ -85,7 +89,9 @@ numeric::Scaling decode_scaling(std::string_view bytes, Index n) {
           .norm_inf_exponent = message.norm_inf_exponent(),
           .size_exponents = decode_exponents(message.size_exponents()),
           .unmended_row_exponents = decode_exponents(message.unmended_row_exponents()),
-          .estimated = message.estimated()};
+          .estimated = message.estimated(),
+          .unstated_row_exponents = decode_exponents(message.unstated_row_exponents()),
+          .unstated_col_exponents = decode_exponents(message.unstated_col_exponents())};
 }
 
 lu::Placement decode_placement(const wire::Prepare& plan) {

@@ -180,29 +180,56 @@ bool falls_off_in_the_copy(const RemoteSystem<E>& system, Index column) {
   return form.faint > 0 && !form.is_flat();
 }
 
-}  // namespace
-
-template <Entry E>
-std::vector<Index> columns_of_noise(const RemoteSystem<E>& system) {
-  const Index n = system.n();
-  std::vector<int> exponents;
-  for (Index j = 0; j < n; ++j) exponents.push_back(system.scaling.weight_exponent(j));
+// Given the exponents of the columns, and those of the rows, which were scaled first.
+std::vector<FaintLines> faint_columns(std::vector<int> exponents, const std::vector<int>& rows) {
   std::vector<FaintLines> suspects = faint_lines(exponents, 2);
   // Without its dominant diagonal, such a column's own row is scaled up, and makes it seem larger.
-  const std::vector<int>& rows = system.scaling.row_exponents;
   if (const auto [least, most] = std::ranges::minmax(rows);
       std::ranges::none_of(suspects, &FaintLines::are_epsilon) && most - least <= kWidestUnit) {
     const int usual = int(median(std::vector<double>(rows.begin(), rows.end())));
-    for (Index j = 0; j < n; ++j)
+    for (std::size_t j = 0; j < rows.size(); ++j)
       exponents[j] += exponents[j] > kWidestUnit ? std::max(0, rows[j] - usual) : 0;
     for (FaintLines& columns : faint_lines(exponents, kFewestAlike)) {
       if (suspects.empty() || columns.are_near_epsilon) suspects.push_back(std::move(columns));
     }
   }
+  return suspects;
+}
 
+// Drops the faint lines that these exponents bring within a unit's width of the largest usual one.
+void drop_explained(FaintLines& lines, const auto& exponent_of) {
+  const int usual = exponent_of(std::ranges::min(lines.usual, {}, exponent_of));
+  std::erase_if(lines.faint, [&](Index k) { return exponent_of(k) - usual <= kWidestUnit; });
+}
+
+// Those that are faint in the stated sizes, or as they were sent and for no reason that the sizes give.
+std::vector<FaintLines> faint_columns(const Scaling& scaling) {
+  std::vector<int> weights;
+  for (Index j = 0; j < std::ssize(scaling.col_exponents); ++j) weights.push_back(scaling.weight_exponent(j));
+  std::vector<FaintLines> suspects = faint_columns(weights, scaling.row_exponents);
+  if (scaling.unstated_col_exponents.empty()) return suspects;
+  for (FaintLines& columns : faint_columns(scaling.unstated_col_exponents, scaling.unstated_row_exponents)) {
+    drop_explained(columns, [&](Index j) { return weights[j]; });
+    if (!columns.faint.empty()) suspects.push_back(std::move(columns));
+  }
+  return suspects;
+}
+
+// Sizes explain a row if its terms are then like the others'. Or if its own unknown is as large as it is
+// small, as a force is in the reciprocal unit of its displacement.
+void drop_explained_rows(FaintLines& rows, const Scaling& scaling) {
+  drop_explained(rows, [&](Index i) { return scaling.row_exponents[i]; });
+  drop_explained(rows, [&](Index i) { return scaling.row_exponents[i] - scaling.size_exponents[i]; });
+}
+
+}  // namespace
+
+template <Entry E>
+std::vector<Index> columns_of_noise(const RemoteSystem<E>& system) {
+  const Index n = system.n();
   // Scales are mended where an interface's typed entries hide the others.
   const bool was_hidden = !system.scaling.unmended_row_exponents.empty();
-  for (const FaintLines& columns : suspects) {
+  for (const FaintLines& columns : faint_columns(system.scaling)) {
     if (!columns.are_near_epsilon && falls_off_in_the_copy(system, columns.faint.front()) &&
         falls_off_in_the_copy(system, columns.faint.back()))
       continue;
@@ -223,10 +250,14 @@ std::vector<Index> columns_of_noise(const RemoteSystem<E>& system) {
 template <Entry E>
 std::vector<Index> rows_of_noise(const RemoteSystem<E>& system, In<E> b) {
   const Scaling& scaling = system.scaling;
-  if (!scaling.size_exponents.empty()) return {};
-  const std::vector<int>& exponents =
-      scaling.unmended_row_exponents.empty() ? scaling.row_exponents : scaling.unmended_row_exponents;
+  const bool has_sizes = !scaling.size_exponents.empty();
+  const std::vector<int>& exponents = has_sizes ? scaling.unstated_row_exponents
+                                      : scaling.unmended_row_exponents.empty()
+                                          ? scaling.row_exponents
+                                          : scaling.unmended_row_exponents;
+  if (exponents.empty()) return {};  // an earlier release has found the scales
   for (FaintLines& rows : faint_lines(exponents, kFewestAlike)) {
+    if (has_sizes) drop_explained_rows(rows, scaling);
     std::erase_if(rows.faint, [&](Index i) { return exponents[i] <= kTypedExponent; });
     bool is_unloaded = false, is_overloaded = false;
     for (Index k = 0; k < b.cols && !rows.faint.empty(); ++k) {

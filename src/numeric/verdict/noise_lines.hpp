@@ -12,7 +12,7 @@ namespace farsolve::numeric {
 template <Entry E>
 std::vector<Index> columns_of_noise(const RemoteSystem<E>& system);
 
-// Such rows. A load that is as small as its row shows a unit after all.
+// Such rows, likewise. A load that is as small as its row shows a unit after all.
 template <Entry E>
 std::vector<Index> rows_of_noise(const RemoteSystem<E>& system, In<E> b);
 

@@ -149,6 +149,32 @@ TEST(FaintColumns, ThatAnInterfaceHidesAreRaisedByLowRankUnlessTheyAreNoise) {
 }
 
 // In a patch test the tractions are zero, and their errors are small only beside their stated size.
+TEST(StatedScales, ThatExplainNothingLetNoLineOfNoiseThrough) {
+  for (const char* family : {"dominant", "tridiagonal"}) {
+    for (const Lines lines : {Lines::rows, Lines::columns}) {
+      for (const double range : {2., 1e4, 1e9}) {
+        for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+          const Problem problem = with_noise(with_random_load(family, seed), lines, 1000, 1e-16, seed);
+          JobOptions options{.transpose = seed % 2 == 0, .low_rank = seed % 3 == 0};
+          for (Index j = 0; j < problem.n; ++j) options.scales.push_back(std::pow(range, double(j % 7) / 6));
+          EXPECT_NE(climb_ladder(problem, options).verdict, Verdict::solved)
+              << family << " " << int(lines) << " " << range << " " << seed;
+        }
+      }
+    }
+  }
+}
+
+TEST(StatedScales, ExplainAnUnloadedRowThatIsInTheReciprocalUnitOfItsUnknown) {
+  const Problem problem = with_line(with_random_load("dominant", 1), 9, kNoise, kNoise, 0);
+  for (const bool transpose : {false, true}) {
+    JobOptions options{.transpose = transpose, .scales = std::vector<double>(problem.n, 1)};
+    options.scales[9] = 1e16;
+    EXPECT_EQ(climb_ladder(problem, options).reason, "");
+    EXPECT_NE(climb_ladder(problem, {.transpose = transpose}).reason, "");
+  }
+}
+
 TEST(StatedScales, LeaveTheErrorEstimateOneOfXAsItStands) {
   Problem problem("dam", 150);
   const Matrix<double> x(problem.n, 1);
