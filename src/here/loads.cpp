@@ -46,7 +46,6 @@ numeric::Findings Loads<E>::solve(numeric::RemoteSystem<E> system, const pb::Job
     numeric::copy<E>(answer.x, batch(x_));
     worst = job::worst_of(worst, answer);
     system.certificate = worst.certificate();
-    if (!system.certificate->serves(system.entry_errors)) system.certificate.reset();
   }
   return worst;
 }

@@ -42,6 +42,11 @@ struct Calls {
 
 constexpr Seconds kWorthExplaining{1};
 
+std::uint64_t seal_of(const pb::Accuracy& accuracy) {
+  return checksum(fmt::format("{} {} {} {}", accuracy.condition_estimate(), accuracy.log2_inverse_norm(),
+                              accuracy.judged_entry_error(), accuracy.judged_doubt()));
+}
+
 }  // namespace
 
 wire::RhsRange encode(RhsRange rhs_range) {
@@ -52,18 +57,25 @@ wire::RhsRange encode(RhsRange rhs_range) {
 }
 
 void describe(const numeric::Findings& findings, pb::Accuracy& accuracy) {
+  describe(findings.certificate(), accuracy);
   accuracy.set_backward_error(findings.backward_error);
   accuracy.set_componentwise_error(findings.componentwise_error);
   accuracy.set_forward_error_estimate(findings.forward_error_estimate);
-  accuracy.set_condition_estimate(findings.condition_estimate);
   accuracy.set_refinement_steps(findings.refinement_steps);
-  accuracy.set_log2_inverse_norm(findings.log2_inverse_norm);
-  accuracy.set_judged_entry_error(findings.judged.of_matrix);
-  accuracy.set_judged_doubt(unsigned(findings.judged.scrutiny));
-  findings.judged.shown ? accuracy.set_shown_entry_error(*findings.judged.shown)
-                        : accuracy.clear_shown_entry_error();
   accuracy.set_digits_needed(findings.digits_needed);
   accuracy.set_warning(findings.warning);
+}
+
+void describe(const numeric::Certificate& certificate, pb::Accuracy& accuracy) {
+  accuracy.set_condition_estimate(certificate.condition);
+  accuracy.set_log2_inverse_norm(certificate.log2_inverse_norm);
+  accuracy.set_judged_entry_error(certificate.judged.of_matrix);
+  accuracy.set_judged_doubt(unsigned(certificate.judged.scrutiny));
+  certificate.judged.shown ? accuracy.set_shown_entry_error(*certificate.judged.shown)
+                           : accuracy.clear_shown_entry_error();
+  accuracy.set_sealed_scales(certificate.scales ^ seal_of(accuracy));
+  accuracy.set_held_digits(certificate.digits.held);
+  accuracy.set_trusted_digits(certificate.digits.trusted);
 }
 
 numeric::Certificate certificate_in(const pb::Accuracy& accuracy) {
@@ -71,8 +83,10 @@ numeric::Certificate certificate_in(const pb::Accuracy& accuracy) {
           accuracy.log2_inverse_norm(),
           {.of_matrix = accuracy.judged_entry_error(),
            .scrutiny = numeric::Scrutiny(accuracy.judged_doubt()),
-           .shown = accuracy.has_shown_entry_error() ? std::optional(accuracy.shown_entry_error())
-                                                     : std::nullopt}};
+           .shown =
+               accuracy.has_shown_entry_error() ? std::optional(accuracy.shown_entry_error()) : std::nullopt},
+          accuracy.sealed_scales() ^ seal_of(accuracy),
+          {accuracy.held_digits(), accuracy.trusted_digits()}};
 }
 
 With<wire::RefinedBatch> encode(const RefinedBatch& batch) {
@@ -89,6 +103,7 @@ With<wire::RefinedBatch> encode(const RefinedBatch& batch) {
 RefinedBatch decode(const With<wire::RefinedBatch>& batch) {
   const pb::Accuracy& accuracy = batch.message.accuracy();
   validate(is_below(batch.message.verdict(), int(Verdict::too_soft) + 1), "a batch has a known verdict");
+  const numeric::Certificate certificate = certificate_in(accuracy);
   return {{.verdict = Verdict(batch.message.verdict()),
            .reason = batch.message.reason(),
            .warning = accuracy.warning(),
@@ -99,8 +114,10 @@ RefinedBatch decode(const With<wire::RefinedBatch>& batch) {
            .log2_inverse_norm = accuracy.log2_inverse_norm(),
            .refinement_steps = accuracy.refinement_steps(),
            .passes = batch.message.passes(),
-           .judged = certificate_in(accuracy).judged,
-           .digits_needed = accuracy.digits_needed()},
+           .judged = certificate.judged,
+           .digits_needed = accuracy.digits_needed(),
+           .scales = certificate.scales,
+           .digit_limits = certificate.digits},
           batch.payload,
           batch.message.checksum_change(),
           batch.message.is_kept()};

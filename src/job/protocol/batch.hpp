@@ -30,6 +30,8 @@ struct RefinedBatch {
 With<wire::RefinedBatch> encode(const RefinedBatch& batch);
 RefinedBatch decode(const With<wire::RefinedBatch>& batch);
 void describe(const numeric::Findings& findings, pb::Accuracy& accuracy);
+void describe(const numeric::Certificate& certificate, pb::Accuracy& accuracy);
+// One from a release that did not record its scales serves no system.
 numeric::Certificate certificate_in(const pb::Accuracy& accuracy);
 
 // Of the numbers from `place` on. The checksums of an array's pieces add up, however it is cut.

@@ -323,7 +323,7 @@ class SessionRequests::Handlers {
         });
     serve_in_session<wire::Certify, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer&) {
-          session.lane(request.lane()).certify({request.condition(), request.log2_inverse_norm()});
+          session.lane(request.lane()).certify(certificate_in(request.certificate()));
           return Done{};
         });
     serve_in_session<wire::GetIterates, wire::Done, Session>(

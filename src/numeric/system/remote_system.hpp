@@ -4,23 +4,12 @@
 #include <optional>
 
 #include "numeric/kernels/kernels.hpp"
-#include "numeric/system/entry_errors.hpp"
+#include "numeric/system/certificate.hpp"
 #include "numeric/system/products.hpp"
 
 namespace farsolve::numeric {
 
 inline constexpr Bytes kMostDirectionBytes = 256 * kMiB;
-
-// What an accepted answer has shown of the matrix itself: it is not singular, and its inverse is so large.
-struct Certificate {
-  double condition = 0;
-  double log2_inverse_norm = 0;  // of W·S⁻¹, which may be out of FP64's range
-  EntryErrors judged = {};       // it is held in spite of these. Those of b play no part.
-
-  bool serves(const EntryErrors& errors) const {
-    return judged.of_matrix >= errors.of_matrix && judged.scrutiny >= errors.scrutiny;
-  }
-};
 
 template <Entry E>
 using Multiply = std::function<Products<E>(View<const E> x, Summation)>;

@@ -79,8 +79,10 @@ class Search {
       Refinement<E>::refine(tools_, batch_);
       certificate = system_.await_certificate();
     }
-    const bool certified = certificate && certificate->serves(system_.entry_errors) &&
-                           system_.low_precision() && certificate->condition < doubtful_condition(system_) &&
+    if (certificate && !certificate->serves(system_.entry_errors, system_.scaling)) certificate.reset();
+    if (certificate) answer_.digit_limits = certificate->digits;
+    const bool certified = certificate && system_.low_precision() &&
+                           certificate->condition < doubtful_condition(system_) &&
                            !is_within_errors(certificate->condition);
     if (certified) {
       answer_.condition_estimate = certificate->condition;
@@ -92,6 +94,8 @@ class Search {
     if (solved() && !(certified && rhs_.empty())) solve_batch(rhs_, !certified);
     answer_.log2_inverse_norm = double(std::log2(inverse_.weighted));
     answer_.judged = system_.entry_errors;
+    answer_.scales = fingerprint_of(system_.scaling);
+    if (system_.entry_errors.scrutiny == Scrutiny::none) answer_.digit_limits = {kAllDigits, kAllDigits};
     if (solved()) warn_of_few_digits(), warn_of_digits_needed();
     return answer_;
   }
@@ -175,7 +179,7 @@ class Search {
     }
     if (solved()) judge_each_by_its_errors(candidates);
     if (solved()) answer_.digits_needed = digits_needed<E>(tools_, inverse_, candidates, batch);
-    if (solved() && first) judge_rounded_body(weakest());
+    if (solved() && first && look_.was_made()) judge_rounded_body(weakest());
     if (solved() && system_.entry_errors.scrutiny != Scrutiny::none) judge_faint_lines(first);
     if (solved()) deliver(columns, candidates);
     for (const Candidate<E>& candidate : candidates) {
@@ -275,12 +279,13 @@ class Search {
 
   void judge_rounded_body(Candidate<E> weakest) {
     const int digits = rhs_.empty() ? digits_for(answer_.condition_estimate) : answer_.digits_needed;
-    const double rounding = rounding_that_holds_a_body(tools_, look_, inverse_, weakest, digits);
-    if (rounding == 0) return;
+    const Hold hold = what_holds_the_body(tools_, look_, inverse_, weakest, digits);
+    answer_.digit_limits = {hold.digits, trusted_digits()};
+    if (hold.rounding == 0) return;
     const std::string finding = fmt::format(
         "x is not determined: the entries seem to have been rounded, by {:.0e} of their size, and that may "
         "be all that holds the model.",
-        rounding);
+        hold.rounding);
     refuse(Verdict::undetermined, fmt::format("{} Look for weak or missing supports. {}",
                                               followed_by(finding, null_vector_), kAdviceIfExact));
   }
@@ -501,14 +506,15 @@ class Search {
     if (ill_conditioned) answer_.warning = followed_by(answer_.warning, null_vector_);
   }
 
+  // One more than a print would have, since the bound errs on the safe side.
+  int trusted_digits() const {
+    const int possible = look_.rounding().of_all == 0 ? look_.rounding().possible_digits : 0;
+    return possible > 0 ? std::min(possible + 1, kUsualDigits) : kUsualDigits;
+  }
+
   // Rounding may have left no trace in the numbers, and then only their owner knows.
   void warn_of_digits_needed() {
-    const EntryErrors& errors = system_.entry_errors;
-    // One more, since the bound errs on the safe side.
-    const int possible = look_.rounding().of_all == 0 ? look_.rounding().possible_digits : 0;
-    const int trusted = possible > 0 ? std::min(possible + 1, kUsualDigits) : kUsualDigits;
-    if (answer_.digits_needed <= trusted || errors.scrutiny == Scrutiny::none || !answer_.warning.empty())
-      return;
+    if (answer_.digits_needed <= answer_.digit_limits.trusted || !answer_.warning.empty()) return;
     answer_.warning = fmt::format(
         "x can be trusted only if the entries are good to {} digits. If they may have been rounded to fewer, "
         "or have been through float32, state their error with --entry-error. {}",
@@ -593,7 +599,17 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
     counted.fine = system.ties || deserves_patience ? std::optional(stored_as_copy(counted)) : std::nullopt;
     answer = search_and_make_sure();
   }
-  answer.passes = passes;
+  const bool asks_more_than_was_certified = answer.verdict == Verdict::solved &&
+                                            answer.digits_needed > answer.digit_limits.held &&
+                                            (system.certificate || system.await_certificate);
+  if (asks_more_than_was_certified) {
+    probe("numeric.searched_again_without_the_certificate");
+    RemoteSystem<E> afresh = system;
+    afresh.certificate = {}, afresh.await_certificate = {};
+    search.reset(), answer.x = {};
+    answer = find_answer(afresh, b);
+  }
+  answer.passes += passes;
   return answer;
 }
 

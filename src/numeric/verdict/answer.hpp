@@ -32,8 +32,12 @@ struct Findings {
   Index passes = 0;  // products with the stored A
   EntryErrors judged = {};
   int digits_needed = 0;  // by the entries, so that their rounding cannot change x by a tenth
+  std::uint64_t scales = 0;
+  DigitLimits digit_limits = {};
 
-  Certificate certificate() const { return {condition_estimate, log2_inverse_norm, judged}; }
+  Certificate certificate() const {
+    return {condition_estimate, log2_inverse_norm, judged, scales, digit_limits};
+  }
 };
 
 template <Entry E>

@@ -4,7 +4,6 @@
 namespace farsolve::numeric {
 namespace {
 
-constexpr int kAllDigits = 17;
 // Beyond this, rough factors may know nothing of the softest motion.
 constexpr int kPlainlySolved = 10;
 constexpr double kOverOneRow = 2;  // another may feel g more than the one that is picked

@@ -6,6 +6,8 @@ namespace farsolve::numeric {
 
 // Much software keeps no more, and may leave no trace of that.
 inline constexpr int kUsualDigits = 7;
+// No x needs more.
+inline constexpr int kAllDigits = 17;
 
 // That keep a change under a tenth, if it is so many times the error.
 int digits_for(double magnification);

@@ -33,7 +33,8 @@ Look<E>::Look(RemoteSystem<E>& system)
       is_wanted_(system.entry_errors.scrutiny != Scrutiny::none) {
   const bool needs_digits = system.entry_errors.scrutiny == Scrutiny::short_numbers;
   const std::optional<Certificate>& earlier = system.certificate;
-  if (earlier && earlier->serves(system.entry_errors) && (earlier->judged.shown || !needs_digits)) {
+  if (earlier && earlier->serves(system.entry_errors, system.scaling) &&
+      (earlier->judged.shown || !needs_digits)) {
     is_wanted_ = false;
     if (needs_digits) count_in(*earlier->judged.shown);
   }

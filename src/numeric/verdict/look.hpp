@@ -20,9 +20,10 @@ class Look {
 
   Products<E> multiply(View<const E> x, Summation summation);
 
+  bool was_made() const { return sums_.signed_sum.cols > 0; }
   // Of all columns up to n = 724, and then of 2¹⁹ entries in evenly spread ones, but at least eight.
   const MatrixRounding& rounding() const { return rounding_; }
-  // R·A·1 and R·|A|·1. They have no columns if it has not looked.
+  // R·A·1 and R·|A|·1.
   const Products<E>& sums() const { return sums_; }
 
  private:

@@ -1,7 +1,6 @@
 #include "numeric/verdict/rounded_body.hpp"
 
 #include "core/median.hpp"
-#include "numeric/verdict/digits_needed.hpp"
 #include "numeric/verdict/line_sums.hpp"
 
 namespace farsolve::numeric {
@@ -23,15 +22,19 @@ class Inspection {
   Inspection(const Tools<E>& tools, const Look<E>& look, const InverseNorms& inverse, Candidate<E> weakest)
       : tools_(tools), look_(look), inverse_(inverse), weakest_(weakest) {}
 
-  double run(int digits_needed) {
+  Hold run(int digits_needed) {
     const MatrixRounding& shown = look_.rounding();
     if (!rows_.mostly_vanish() && !has_penalties() && may_make_it_singular(shown.of_most))
-      return shown.of_most;
-    const bool is_suspect =
-        rows_.may_be_noise() || digits_needed > kUsualDigits - (n_ <= kSmall) ||
-        (shown.has_short_ones && digits_needed > 3 && (shown.of_all == 0 || n_ <= kSmall));
-    if (!is_suspect || !system_.multiply_adjoint || n_ < 3) return 0;
+      return {shown.of_most};
+    if (!system_.multiply_adjoint || n_ < 3) return {};
+    const bool is_short = shown.has_short_ones && (shown.of_all == 0 || n_ <= kSmall);
+    const int unsuspected = is_short ? 3 : kUsualDigits - (n_ <= kSmall);
+    if (!rows_.may_be_noise() && digits_needed <= unsuspected) return {.digits = unsuspected};
+    return {by_lines()};
+  }
 
+ private:
+  double by_lines() {
     const LineSums<E> columns = fetch_lines();
     std::optional<double> of_rows, of_columns;
     system_.compute([&] { of_rows = rows_.share_of_rounding(), of_columns = columns.share_of_rounding(); });
@@ -46,7 +49,6 @@ class Inspection {
     return rows_.mostly_vanish() || columns.mostly_vanish() ? 0 : by_symmetry(columns);
   }
 
- private:
   template <class T>
   Vector<T> unscaled(const Matrix<T>& sums) const {
     const Matrix<T> column = unscaled_columns<T>(scaling_, sums);
@@ -184,15 +186,13 @@ class Inspection {
 }  // namespace
 
 template <Entry E>
-double rounding_that_holds_a_body(const Tools<E>& tools, const Look<E>& look, const InverseNorms& inverse,
-                                  Candidate<E> weakest, int digits_needed) {
-  if (look.sums().signed_sum.cols == 0) return 0;
+Hold what_holds_the_body(const Tools<E>& tools, const Look<E>& look, const InverseNorms& inverse,
+                         Candidate<E> weakest, int digits_needed) {
   return Inspection<E>(tools, look, inverse, weakest).run(digits_needed);
 }
 
-#define INSTANTIATE(E)                                                                             \
-  template double rounding_that_holds_a_body(const Tools<E>&, const Look<E>&, const InverseNorms&, \
-                                             Candidate<E>, int);
+#define INSTANTIATE(E) \
+  template Hold what_holds_the_body(const Tools<E>&, const Look<E>&, const InverseNorms&, Candidate<E>, int);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

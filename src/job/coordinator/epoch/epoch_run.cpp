@@ -19,13 +19,12 @@ constexpr Seconds kCheckpointInterval{0.4};
 // When a call fails, the watch gets this long to name the worker that is to blame.
 constexpr Seconds kTimeToBlame{0.5};
 
-// The transpose has other norms.
+// The transpose has other norms. So may the factors that were found, which can be any job's: the search sees
+// that.
 std::optional<numeric::Certificate> certificate_from(const std::optional<pb::Job>& owner,
                                                      const pb::Job& job) {
   if (!owner || matrix_key(*owner) != matrix_key(job)) return std::nullopt;
   if (owner->options().transpose() != job.options().transpose()) return std::nullopt;
-  if (owner->attempts().rbegin()->scales() != job.attempts().rbegin()->scales()) return std::nullopt;
-  if (!owner->accuracy().has_log2_inverse_norm()) return std::nullopt;
   return certificate_in(owner->accuracy());
 }
 
@@ -218,7 +217,8 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
     carried_.serve_guest(
         held_system<E>(services_, job,
                        {remote, std::bind_front(&EpochRun::special_scales, this),
-                        std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &matrix_)}));
+                        std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &matrix_),
+                        std::bind_front(&DistributedMatrix::multiply_unscaled<E>, &matrix_)}));
   }
   // Only a job that brings its matrix: a load case may borrow factors, or ride on another's passes.
   const auto for_sign =

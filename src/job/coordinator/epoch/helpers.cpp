@@ -297,9 +297,7 @@ std::optional<RefinedBatch> Helpers::ask(Pair& pair, Lockstep::Member& member, R
   if (certificate_) {
     request.set_condition(certificate_->condition);
     request.set_log2_inverse_norm(certificate_->log2_inverse_norm);
-    // Or each batch would look at the entries' digits again, with nine more columns in its first pass.
-    if (const auto shown = certificate_->judged.shown)
-      request.mutable_job()->mutable_accuracy()->set_shown_entry_error(*shown);
+    describe(*certificate_, *request.mutable_job()->mutable_accuracy());
   }
   *request.mutable_rhs_range() = encode(rhs_range);
   std::vector<WorkerId>& earlier = backups_[rhs_range];
@@ -353,6 +351,7 @@ Status Helpers::send_certificate(const Pair& pair) {
   message.set_lane(pair.lane);
   message.set_condition(certificate_->condition);
   message.set_log2_inverse_norm(certificate_->log2_inverse_norm);
+  describe(*certificate_, *message.mutable_certificate());
   return capture([&] { worker_group_.call<wire::Done>(*pair.helper, message).value(); });
 }
 

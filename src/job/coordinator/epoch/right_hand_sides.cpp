@@ -93,8 +93,9 @@ void RightHandSides::refine_all(numeric::RemoteSystem<E> system, const pb::Job& 
                               : count_;
   for (bool asked_helpers = false; solved_ < count_ && findings_.verdict == Verdict::solved;) {
     if (solved_ > 0) probe("solve.later_batch"), system.certificate = findings_.certificate();
-    // Helpers take the certificate that they are sent for one that serves the job.
-    if (system.certificate && !system.certificate->serves(entry_errors_of(job))) system.certificate.reset();
+    // Or each helper would make one of its own.
+    if (system.certificate && !system.certificate->serves(entry_errors_of(job), system.scaling))
+      system.certificate.reset();
     if (count_ - solved_ > width && !std::exchange(asked_helpers, true)) {
       refine_on(*helpers, width, system, job, reply_cache);
     } else {

@@ -28,6 +28,8 @@ Findings worst_of(const Findings& one, const Findings& other) {
   if (worst.warning.empty()) worst.warning = one.warning + other.warning;
   worst.refinement_steps = std::max(one.refinement_steps, other.refinement_steps);
   worst.digits_needed = std::max(one.digits_needed, other.digits_needed);
+  if (one.scales == other.scales)
+    worst.digit_limits.held = std::max(one.digit_limits.held, other.digit_limits.held);
   worst.passes = one.passes + other.passes;
   return worst;
 }

@@ -5,7 +5,6 @@
 #include "job/protocol/packed_columns.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/protocol/saved_iterates.hpp"
-#include "job/protocol/stated_accuracy.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
 
@@ -248,16 +247,10 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
           .signed_sum;
     };
     if (fine) system.fine = fine->as_remote<E>();
-    const auto for_this_job = [&](numeric::Certificate sent) {
-      sent.judged = entry_errors_of(job);
-      if (job.accuracy().has_shown_entry_error()) sent.judged.shown = job.accuracy().shown_entry_error();
-      sent.judged.of_matrix = std::max(sent.judged.of_matrix, sent.judged.shown.value_or(0));
-      return sent;
-    };
     if (request.has_condition()) {
-      system.certificate = for_this_job({request.condition(), request.log2_inverse_norm()});
+      system.certificate = certificate_in(job.accuracy());
     } else {
-      system.await_certificate = [&] { return for_this_job(lane.await_certificate()); };
+      system.await_certificate = [&] { return lane.await_certificate(); };
     }
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);

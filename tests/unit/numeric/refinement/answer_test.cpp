@@ -305,7 +305,7 @@ TEST(Answer, OftenConvergesInFp32WhenAFewDirectionsAreBeyondItsReach) {
 template <Scalar T = float>
 RemoteSystem<double> with_certificate(const Problem& problem, const Answer<double>& earlier) {
   RemoteSystem<double> system = problem.factored<T>();
-  system.certificate = Certificate{earlier.condition_estimate, earlier.log2_inverse_norm};
+  system.certificate = earlier.certificate();
   return system;
 }
 
@@ -351,7 +351,9 @@ TEST(Certificate, FromFp64DoesNotMakeFp32FactorsGoodEnough) {
 TEST(Certificate, IsIgnoredInFp64) {
   const Problem regular("random", 200), singular("singular-consistent", 200);
   const Answer<double> earlier = find_answer(regular.factored(), regular.b);
-  EXPECT_EQ(find_answer(with_certificate<double>(singular, earlier), singular.b).verdict, Verdict::singular);
+  RemoteSystem<double> system = with_certificate<double>(singular, earlier);
+  system.certificate->scales = fingerprint_of(system.scaling);
+  EXPECT_EQ(find_answer(system, singular.b).verdict, Verdict::singular);
 }
 
 TEST(Certificate, AnswersZeroRightHandSidesAndRefusesNonFiniteOnesWithoutASolve) {

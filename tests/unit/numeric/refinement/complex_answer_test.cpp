@@ -142,7 +142,7 @@ TEST(ComplexAnswer, RefinementTakesOneStepForEachDirectionInWhichTheFactorsAreOf
     for (Index i = 0; i < 3; ++i) turned(i, 0) *= examples::phasor(0.1 + 0.1 * i);
     return exact(op, turned);
   };
-  system.certificate = Certificate{10, 3};
+  system.certificate = Certificate{10, 3, {}, fingerprint_of(system.scaling), {17, 7}};
   const Answer<Complex> answer = find_answer(system, problem.b);
   expect_solved(problem, answer);
   EXPECT_LE(answer.refinement_steps, 6);

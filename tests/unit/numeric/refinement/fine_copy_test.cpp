@@ -45,7 +45,7 @@ TEST(FineCopy, LetsTheFirstPassOfManyLoadsCarrySinglePrecision) {
   Problem problem("dam", 600);
   RemoteSystem<double> system = with_copy(problem);
   const Answer<double> first = find_answer(system, problem.b);
-  system.certificate = {first.condition_estimate, first.log2_inverse_norm};
+  system.certificate = first.certificate();
   problem.aim_at(problem.natural_x(20, 1));
   std::vector<bool> narrow;
   system.multiply = [&, multiply = system.multiply](View<const double> x, Summation summation) {
@@ -111,14 +111,16 @@ TEST(FineCopy, RefinesBeforeItNeedsTheCertificateAndTakesNoDoubtfulOne) {
   system.before_pass = [&](const auto&) { ++passes; };
   system.await_certificate = [&] {
     EXPECT_EQ(passes, 2);
-    return Certificate{first.condition_estimate, first.log2_inverse_norm};
+    return first.certificate();
   };
   const Answer<double> later = find_answer(system, problem.b);
   expect_right(problem, later, 2);
   EXPECT_EQ(later.condition_estimate, first.condition_estimate);
 
   system = with_copy(body);
-  system.await_certificate = [] { return Certificate{1e15, 50}; };
+  system.await_certificate = [&] {
+    return Certificate{1e15, 50, {}, fingerprint_of(system.scaling), {17, 7}};
+  };
   EXPECT_EQ(find_answer(system, body.b).verdict, Verdict::singular);
 }
 

@@ -59,7 +59,7 @@ TEST(RoughFactors, SolveEveryLoadCaseOfASmallModelThatPenaltiesHold) {
   };
   const Answer<double> first = find_answer(system, problem.b);
   ASSERT_EQ(first.verdict, Verdict::solved) << first.reason;
-  system.certificate = Certificate{first.condition_estimate, first.log2_inverse_norm};
+  system.certificate = first.certificate();
 
   std::mt19937_64 random(1);
   std::vector<std::string> refusals;
@@ -106,7 +106,7 @@ TEST(RoughFactors, GoOnFromEarlierIteratesAndTrustNoneOfThem) {
     return answer.passes;
   };
   EXPECT_LT(passes_from(iterates.back()), cold.passes);  // the probe needs its own
-  system.certificate = {cold.condition_estimate, cold.log2_inverse_norm};
+  system.certificate = cold.certificate();
   EXPECT_EQ(passes_from(iterates.back()), 1);
   EXPECT_LE(passes_from(iterates[2]), cold.passes - 1);
   const Matrix<double> nonsense = gaussian(600, 2, 7);
@@ -132,7 +132,7 @@ TEST(RoughFactors, SolveALaterLoadCaseOnTheirCertificate) {
   Problem problem("dam", 600);
   RemoteSystem<double> system = roughly_factored(problem);
   const Answer<double> earlier = find_answer(system, problem.b);
-  system.certificate = Certificate{earlier.condition_estimate, earlier.log2_inverse_norm};
+  system.certificate = earlier.certificate();
   problem.b = gaussian(600, 2, 1);
   const Answer<double> answer = find_answer(system, problem.b);
   ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
