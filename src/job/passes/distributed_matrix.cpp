@@ -11,6 +11,7 @@
 #include "job/passes/input_reader.hpp"
 #include "job/passes/scale_sums.hpp"
 #include "matrix/sources/part_blocks.hpp"
+#include "numeric/system/plain_product.hpp"
 
 namespace farsolve::job {
 
@@ -168,7 +169,7 @@ void DistributedMatrix::read_parts(wire::ReadParts common, Buffer shared, Bytes 
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
   // A copy, since it may be replaced while it waits.
   if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene(is_light);
-  const bool is_shared = twins_share_ && (summation == Summation::working || is_light) &&
+  const bool is_shared = twins_share_ && (common.task() == wire::ReadParts::MULTIPLY || is_light) &&
                          !common.has_company() &&
                          shared.size() <= matrix::kMostSharedColumns * shape_.row_size() &&
                          matrix::blocks_of(decode(parts_[0].block)).size() > 1;
@@ -417,6 +418,27 @@ std::vector<numeric::RowSize> DistributedMatrix::measure_rows(const numeric::Sca
 template <numeric::Entry E>
 numeric::Products<E> DistributedMatrix::multiply(const numeric::Scaling& scaling, View<const E> x,
                                                  Summation summation) {
+  wire::ReadParts common;
+  common.set_task(kProductTasks.at(std::size_t(summation)));
+  common.set_may_be_coarse(summation == Summation::coarse);
+  return multiply_as(common, scaling, x);
+}
+
+template <numeric::Entry E>
+std::optional<numeric::Products<E>> DistributedMatrix::multiply_unscaled(const numeric::Scaling& scaling,
+                                                                         View<const E> x) {
+  wire::ReadParts common;
+  common.set_task(wire::ReadParts::MULTIPLY_UNSCALED);
+  const auto products = capture([&] { return multiply_as(common, numeric::without_row_scales(scaling), x); });
+  if (products || products.error().message.find("a pass has a known task") == std::string::npos)
+    return products.value();
+  return std::nullopt;
+}
+
+template <numeric::Entry E>
+numeric::Products<E> DistributedMatrix::multiply_as(const wire::ReadParts& common,
+                                                    const numeric::Scaling& scaling, View<const E> x) {
+  const Summation summation = summation_of(common).value();
   const bool doubled = summation == Summation::doubled;
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}, {x.rows, doubled ? x.cols : 0}};
   if (summation == Summation::only_signed)
@@ -436,9 +458,6 @@ numeric::Products<E> DistributedMatrix::multiply(const numeric::Scaling& scaling
     }
     return doubted;
   };
-  wire::ReadParts common;
-  common.set_task(kProductTasks.at(std::size_t(summation)));
-  common.set_may_be_coarse(summation == Summation::coarse);
   const Status read =
       capture([&] { read_parts(common, shared, x.cols * bytes_per_sum<E>(summation), take, doubt); });
   refuse_if_disproved();
@@ -446,10 +465,12 @@ numeric::Products<E> DistributedMatrix::multiply(const numeric::Scaling& scaling
   return products;
 }
 
-#define INSTANTIATE(E)                                                                                      \
-  template numeric::Products<E> DistributedMatrix::multiply(const numeric::Scaling&, View<const E>,         \
-                                                            Summation);                                     \
-  template numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&, View<const E>, \
+#define INSTANTIATE(E)                                                                                       \
+  template numeric::Products<E> DistributedMatrix::multiply(const numeric::Scaling&, View<const E>,          \
+                                                            Summation);                                      \
+  template std::optional<numeric::Products<E>> DistributedMatrix::multiply_unscaled(const numeric::Scaling&, \
+                                                                                    View<const E>);          \
+  template numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&, View<const E>,  \
                                                                     Summation);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)

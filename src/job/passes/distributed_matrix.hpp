@@ -59,6 +59,10 @@ class DistributedMatrix {
   template <numeric::Entry E>
   numeric::Products<E> multiply_adjoint(const numeric::Scaling& scaling, numeric::View<const E> y,
                                         numeric::Summation summation);
+  // A·X and |A|·|X|. Nothing if a reader is of a release that cannot form them.
+  template <numeric::Entry E>
+  std::optional<numeric::Products<E>> multiply_unscaled(const numeric::Scaling& scaling,
+                                                        numeric::View<const E> x);
   // In one pass, which reads only what the workers have not surveyed.
   numeric::Equilibrations equilibrate();
   // These two are for an attempt with borrowed factors. The products are then in that scaling.
@@ -70,6 +74,9 @@ class DistributedMatrix {
   numeric::ScalingPasses scaling_passes();
 
  private:
+  template <numeric::Entry E>
+  numeric::Products<E> multiply_as(const wire::ReadParts& common, const numeric::Scaling& scaling,
+                                   numeric::View<const E> x);
   using Deal = std::map<WorkerId, std::vector<const PlacedPart*>>;  // to all workers that are not lost
 
   // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.

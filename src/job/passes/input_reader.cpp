@@ -17,6 +17,7 @@
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/low_rank/panel.hpp"
 #include "numeric/system/adjoint_products.hpp"
+#include "numeric/system/plain_product.hpp"
 #include "numeric/transposed_scaling.hpp"
 
 namespace farsolve::job {
@@ -176,7 +177,9 @@ With<wire::PartsRead> InputReader::read_parts(const wire::ReadParts& request, co
       validate(is_below(request.columns(), shared.size() / rows.shape().row_size() + 1), "y comes whole");
       const numeric::Scaling scaling =
           is_adjoint ? stored_scaling(shared.view().substr(request.columns() * rows.shape().row_size()))
-                     : stored_scaling();
+          : request.task() == wire::ReadParts::MULTIPLY_UNSCALED
+              ? numeric::without_row_scales(stored_scaling())
+              : stored_scaling();
       const wire::Premises& premises = *reply.message.mutable_premises() =
           premises_of(order_, scaling, shared);
       if (is_adjoint) return multiply_adjoint<E>(rows, scaling, shared, request), Results();
@@ -203,9 +206,10 @@ template <numeric::Entry E>
 InputReader::Results InputReader::multiply(const matrix::Rows& rows, const numeric::Scaling& scaling,
                                            const Buffer& x_bytes, const wire::ReadParts& request) {
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
+  const bool is_scaled = request.task() != wire::ReadParts::MULTIPLY_UNSCALED;
   const numeric::Summation summation = summation_of(request).value();
-  if (x.cols > numeric::kFewColumns || request.has_company() ||
-      matrix::SharedScan::has_own_kernel(summation)) {
+  if (is_scaled && (x.cols > numeric::kFewColumns || request.has_company() ||
+                    matrix::SharedScan::has_own_kernel(summation))) {
     const wire::Company& company = request.company();
     validate(company.patience_s() >= 0 && company.patience_s() <= kUntilDone.count(), "patience ends");
     return scan_.multiply(rows.parts(), scaling, x, summation,

@@ -15,6 +15,7 @@ inline constexpr std::array kProductTasks{wire::ReadParts::MULTIPLY, wire::ReadP
 
 // Nothing unless the task is a product with A itself.
 inline std::optional<numeric::Summation> summation_of(const wire::ReadParts& request) {
+  if (request.task() == wire::ReadParts::MULTIPLY_UNSCALED) return numeric::Summation::working;
   if (request.task() == wire::ReadParts::MULTIPLY_NEAR && request.may_be_coarse())
     return numeric::Summation::coarse;
   const auto found = std::ranges::find(kProductTasks, request.task());
