@@ -704,9 +704,9 @@ paths:
       description: A matrix that was a cache first gets its parity back, and counts against the quota again. One that is gone is `not_found`.
       parameters:
         - {$ref: "#/components/parameters/input"}
-        - {name: keep, in: query, description: "For at least so long from now, such as 12h. `none` ends the pin.", schema: {type: string}}
+        - {name: keep, in: query, description: "For at least so long from now, such as 12h. `none` ends the pin, or with a `holder` only the time that this one has asked for.", schema: {type: string}}
         - {name: held, in: query, description: "With 1, the matrix stays after the pin's end for as long as there is room.", schema: {type: integer, enum: [0, 1]}}
-        - {name: holder, in: query, description: "Any name for the program that `held` speaks for. The matrix is held until each has sent 0.", schema: {type: string}}
+        - {name: holder, in: query, description: "Any name for the program that `keep` and `held` speak for. The matrix is pinned while any has time left, and held until each has sent 0.", schema: {type: string}}
         - {name: can_send, in: query, description: "With 1, a job whose own matrix is gone answers `takes_parts`. Submit it again as it was, and repeat this.", schema: {type: integer, enum: [0, 1]}}
       responses:
         "200": {$ref: "#/components/responses/Job"}

@@ -394,8 +394,8 @@ int farsolve_open_only_copy(const char* id, int64_t n, int type, int64_t* job) {
   });
 }
 
-int farsolve_hold_only_copy(int64_t job, int pin_outlasts_handle) {
-  return as_code([&] { handles()[job]->hold_only_copy(pin_outlasts_handle); });
+int farsolve_hold_only_copy(int64_t job, int pin_outlasts_handle, int parent_holds) {
+  return as_code([&] { handles()[job]->hold_only_copy(pin_outlasts_handle, parent_holds); });
 }
 
 int farsolve_lu_solve(farsolve_job job, int trans, farsolve_array b, farsolve_array x) {

@@ -22,6 +22,8 @@ constexpr Seconds kUntilFirstPin{3};  // a handle that is attached for one solve
 // Of the time for which the matrix is pinned.
 constexpr double kUntilRenewal = 1.0 / 4, kUntilRetry = 1.0 / 100;
 
+bool waits_for_children(Parting parting) { return parting == Parting::unpin || parting == Parting::erase; }
+
 class Lease {
  public:
   Lease(const std::string& name, const LeaseTerms& terms, Connect connect)
@@ -29,11 +31,13 @@ class Lease {
 
   void run() noexcept {
     std::unique_lock lock(mutex_);
-    Instant due = in(terms_.is_attached ? kUntilFirstPin : kUntilRenewal * time_),
+    Instant due = in(terms_.first_pin == FirstPin::due ? Seconds(0)
+                     : terms_.is_attached              ? kUntilFirstPin
+                                                       : kUntilRenewal * time_),
             look_at = in(has_pinned_ ? kLookAtPin : Seconds(0));
     while (!changed_.wait_until(lock, has_pinned_ ? std::min(due, look_at) : look_at,
                                 [this] { return is_ending_; })) {
-      // Several processes may hold a stand-in's matrix, and the first to end takes the pin along.
+      // The pin may have ended all the same: by a parent's exit, or by a worker of an earlier release.
       const bool may_be_shared = parting_ == Parting::unpin, looks = in({}) >= look_at;
       lock.unlock();
       if (looks) look_at = in(kLookAtPin);
@@ -46,7 +50,7 @@ class Lease {
     if (!has_pinned_ || (terms_.is_attached && !has_renewed_ && parting_ == Parting::expire))
       parting_ = Parting::nothing;
     lock.unlock();
-    while (parting_ == Parting::unpin && children_->may_live()) {
+    while (waits_for_children(parting_) && children_->may_live()) {
       let_the_caller_go();
       if (in({}) >= due) due = renew(connect_);
       std::this_thread::sleep_for(kLookForChildren);
@@ -61,7 +65,7 @@ class Lease {
   void set_parting(Parting parting) {
     const std::lock_guard lock(mutex_);
     parting_ = parting;
-    if (parting == Parting::unpin && !children_) children_.emplace();
+    if (waits_for_children(parting) && !children_) children_.emplace();
   }
 
   void end() {
@@ -117,8 +121,9 @@ class Lease {
     return succeeds([this] {
       const auto pin =
           parting_ == Parting::unpin ? client::Pin{"none", true, name_} : client::Pin{"", false, name_};
-      const auto done = parting_ == Parting::erase ? client::erase(*connect_(), terms_.id)
-                                                   : client::pin(*connect_(), terms_.id, terms_.input, pin);
+      const bool erases = parting_ == Parting::erase || parting_ == Parting::erase_at_once;
+      const auto done = erases ? client::erase(*connect_(), terms_.id)
+                               : client::pin(*connect_(), terms_.id, terms_.input, pin);
       if (!done && done.error().code == Code::unavailable) done.value();
     });
   }
@@ -128,7 +133,7 @@ class Lease {
   const Connect connect_;
   const Seconds time_{parse_keep(terms_.keep).value()};
   const std::shared_ptr<client::Failover> renewer_ = connect_();
-  bool has_pinned_ = terms_.has_pinned, has_renewed_ = false;
+  bool has_pinned_ = terms_.first_pin != FirstPin::after_parents, has_renewed_ = false;
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -33,7 +33,7 @@ Json OpenJob::factor(const std::function<Numbers()>& checked_a) {
   return job;
 }
 
-void OpenJob::hold_only_copy(bool pin_outlasts_handle) {
+void OpenJob::hold_only_copy(bool pin_outlasts_handle, bool parent_holds) {
   const Parting parting = pin_outlasts_handle ? Parting::nothing : Parting::unpin;
   if (committed_) {
     const client::HeldMatrix matrix = held_matrix();
@@ -41,8 +41,14 @@ void OpenJob::hold_only_copy(bool pin_outlasts_handle) {
     if (has_offered_loads_) client::pin_factored(cluster_, matrix.document(), {keep, true, lease_}, nullptr);
     return lease({id_, matrix.input, keep, parting});
   }
-  // If no pin can be had, the cache still serves.
-  lease({id_, client::HeldMatrix::of(status()).input, client::kKeepOwn, parting, false});
+  const Json job = status();
+  const std::string input = client::HeldMatrix::of(job).input;
+  if (parent_holds) return lease({id_, input, client::kKeepOwn, parting, FirstPin::after_parents});
+  // Another's pin may end as soon as this call returns. A cache must first get its parity, for which no solve
+  // waits, and it serves even if no pin can be had.
+  const bool has_pinned = job.at("matrix").at("pinned") == true &&
+                          client::pin(cluster_, id_, input, {client::kKeepOwn, true, lease_});
+  lease({id_, input, client::kKeepOwn, parting, has_pinned ? FirstPin::done : FirstPin::due});
 }
 
 std::string OpenJob::keep_for_factors() {

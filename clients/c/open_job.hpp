@@ -69,7 +69,7 @@ class OpenJob {
   // These three are in open_factors.cpp. The first is in place of a commit, and `checked_a` may be empty. It
   // returns the job once that has ended.
   Json factor(const std::function<Numbers()>& checked_a);
-  void hold_only_copy(bool pin_outlasts_handle);  // see farsolve_calls.h
+  void hold_only_copy(bool pin_outlasts_handle, bool parent_holds);  // see farsolve_calls.h
   client::HeldAnswer solve(const client::RowSource& b, Trans trans);
 
   Json status();

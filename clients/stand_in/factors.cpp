@@ -13,8 +13,8 @@
 namespace farsolve::stand_in {
 namespace {
 
-// A matrix that is too small to search for is pinned until it has been idle through so many factorisations.
-constexpr int64_t kLongestUnseen = 64;
+// Matrices that are too small to search for at each factorisation share one thorough search in so many.
+constexpr int64_t kBetweenThoroughSearches = 64;
 
 std::atomic<bool> has_held_any = false, has_failed = false;
 std::atomic<int64_t> factorisations = 0;
@@ -34,6 +34,11 @@ int through_any_outage(const char* routine, const auto& call) {
   return code;
 }
 
+int hold(const char* routine, farsolve_job handle, bool pin_outlasts_program, bool parent_holds) {
+  return through_any_outage(
+      routine, [&] { return farsolve_hold_only_copy(handle, pin_outlasts_program, parent_holds); });
+}
+
 bool has_matrix(const char* routine, farsolve_job handle, int64_t n, int type) {
   const auto says = [&](const char* field, const std::string& value) {
     char text[32];
@@ -51,8 +56,7 @@ Factors::Factors(const farsolve_array& a, int64_t n, farsolve_job handle)
       type_(a.type),
       footprint_{a.data, column_bytes(a), column_bytes(a) * a.cols},
       handle_(handle),
-      process_(::getpid()),
-      used_at_(factorisations.load()) {}
+      process_(::getpid()) {}
 
 Factors::~Factors() {
   if (process_ == ::getpid()) farsolve_close(handle_);
@@ -60,8 +64,7 @@ Factors::~Factors() {
 
 int Factors::secure(const char* routine, farsolve_job handle, int code, bool pin_outlasts_program) {
   if (!is_saved(code)) return code;
-  const int held =
-      through_any_outage(routine, [&] { return farsolve_hold_only_copy(handle, pin_outlasts_program); });
+  const int held = hold(routine, handle, pin_outlasts_program, false);
   return held == FARSOLVE_OK ? code : held;
 }
 
@@ -116,30 +119,37 @@ std::shared_ptr<Factors> Factors::find(const char* routine, Marks marks, const f
   std::shared_ptr<Factors> factors;
   if (const std::lock_guard lock(table_mutex); table.contains(marks.key)) factors = table.at(marks.key);
   if (marks.key != 0 && (!factors || factors->process_ != ::getpid())) {
+    const bool is_inherited = bool(factors);
+    release_superseded();  // this process may never factor one itself
     farsolve_job handle = 0;
     const auto attach = [&] { return farsolve_attach(marks.job_id().c_str(), &handle); };
     const bool is_found = through_any_outage(routine, attach) == FARSOLVE_OK &&
                           has_matrix(routine, handle, n, a.type) &&
-                          secure(routine, handle, FARSOLVE_OK) == FARSOLVE_OK;
+                          hold(routine, handle, false, is_inherited) == FARSOLVE_OK;
     factors = is_found ? enter(marks, a, n, handle) : (farsolve_close(handle), nullptr);
   }
   if (!factors || factors->n_ != n || factors->type_ != a.type) return say(routine, kUnknownFactors), nullptr;
-  factors->used_at_ = factorisations.load();
   return factors;
 }
 
 void Factors::release_superseded(Effort effort) try {
-  const int64_t now = ++factorisations;
+  const bool is_thorough = ++factorisations % kBetweenThoroughSearches == 0 || effort == Effort::any;
   const auto all = (std::lock_guard(table_mutex), table);
-  for (const auto& entry : all) {
-    const Marks marks{entry.first};
-    const Factors& factors = *entry.second;
-    const Finding found = search_memory(factors.footprint_, effort,
-                                        [&](uint64_t bytes) { return marks.include(factors.type_, bytes); });
-    if (found == Finding::present || (found == Finding::unknown && now - factors.used_at_ <= kLongestUnseen))
-      continue;
-    const std::lock_guard lock(table_mutex);
-    table.erase(marks.key);
+  const auto release = [](uint64_t key) { (std::lock_guard(table_mutex), table.erase(key)); };
+  std::vector<uint64_t> doubtful_keys;
+  std::vector<Sought> doubtful;
+  for (const auto& [key, factors] : all) {
+    const Sought sought{factors->footprint_, [marks = Marks{key}, type = factors->type_](uint64_t bytes) {
+                          return marks.include(type, bytes);
+                        }};
+    const Finding found = search_memory(sought);
+    if (found == Finding::absent) release(key);
+    if (found == Finding::unknown) doubtful_keys.push_back(key), doubtful.push_back(sought);
+  }
+  if (!is_thorough) return;
+  const std::vector<Finding> found = search_thoroughly(doubtful, Marks::may_be_in);
+  for (std::size_t i = 0; i < found.size(); ++i) {
+    if (found[i] == Finding::absent) release(doubtful_keys[i]);
   }
 } catch (const std::bad_alloc&) {  // they stay until the next time
 }

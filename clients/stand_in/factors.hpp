@@ -16,9 +16,9 @@ namespace farsolve::stand_in {
 // The cluster has the only copy of such a matrix, and LAPACK has no call that says when it is done with one.
 // So:
 //  1. A is overwritten only by conclude(), and only once the cluster has saved it.
-//  2. A matrix whose marks the program has seen is never deleted. It is pinned while they are in this
-//     process's memory, or a child that was forked meanwhile lives. After that it stays
-//     while there is room, and a solve pins it again.
+//  2. A matrix whose marks the program has seen is never deleted. Each process that has made or used
+//     them pins it, while they may be in its memory, or a child that it has forked meanwhile lives. After the
+//     last, it stays while there is room, and a solve pins it again.
 class Factors {
  public:
   static constexpr char kKeep[] = "12h";  // after a crash
@@ -36,7 +36,9 @@ class Factors {
   static bool stands_in(const farsolve_array& a);
   // For marks that are all of `a`. Says why, if they stand for no matrix of that order and type.
   static std::shared_ptr<Factors> find(const char* routine, Marks marks, const farsolve_array& a, int64_t n);
-  // Unpins those whose marks have left the memory.
+  // Unpins those whose marks are found to have left the memory. With little effort, it only now and then
+  // looks for those that are tiny beside the process's memory.
+  enum class Effort { little, any };
   static void release_superseded(Effort effort = Effort::little);
   // For a program that has no call to use them with.
   static void unpin_all();
@@ -62,7 +64,6 @@ class Factors {
   const Footprint footprint_;
   const farsolve_job handle_;
   const pid_t process_;  // whose handle it is
-  std::atomic<int64_t> used_at_;
   std::atomic<bool> has_warned_ = false;
 };
 

@@ -131,6 +131,11 @@ bool Marks::border(const farsolve_array& a) {
   return a.cols > 0 && (has_any(column_of(a, 0)) || has_any(column_of(a, a.cols - 1)));
 }
 
+bool Marks::may_be_in(uint64_t bytes) {
+  return (bytes & kDouble.tag_bits) == kDouble.tag || (bytes & kSingle.tag_bits) == kSingle.tag ||
+         (bytes >> 32 & kSingle.tag_bits) == kSingle.tag;
+}
+
 int Marks::fewest_columns(int type) { return format_of(type).digits; }
 
 void Marks::put_in(const MarkedArray& a) const {

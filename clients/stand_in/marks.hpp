@@ -34,6 +34,8 @@ struct Marks {
   static bool begin(const farsolve_array& a);
   // Whether its first or last column has any. A program may have changed the others, or its first entry.
   static bool border(const farsolve_array& a);
+  // Whether these eight bytes may have a mark of any key and type.
+  static bool may_be_in(uint64_t bytes);
   // A float has room for only a part of the key, so the columns take turns.
   static int fewest_columns(int type);
 

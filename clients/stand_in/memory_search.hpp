@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <vector>
 
 namespace farsolve::stand_in {
 
@@ -12,13 +13,20 @@ struct Footprint {
   int64_t bytes;
 };
 
-enum class Finding { present, absent, unknown };
-// With little, the finding is unknown for an array that is tiny beside the process's memory.
-enum class Effort { little, any };
+struct Sought : Footprint {
+  std::function<bool(uint64_t)> is_part;  // knows any eight of its bytes
+};
 
-// Whether this process has a copy of it in its memory, which says nothing of files or other processes.
-// `is_part` knows any eight of its bytes. It looks at two places for each line that would fit, and so at very
-// little.
-Finding search_memory(const Footprint& array, Effort effort, const std::function<bool(uint64_t)>& is_part);
+enum class Finding { present, absent, unknown };
+
+// Whether this process has a copy of it in its memory, which says nothing of files or other processes. It
+// looks at two places for each line that would fit, and so at very little. The finding is unknown for an
+// array that is tiny beside the process's memory, and has left its origin.
+Finding search_memory(const Sought& array);
+
+// The same for all at once, whatever it takes: perhaps a reading of all memory that is in use. `may_be_part`
+// is true wherever an `is_part` is, and of little else. A finding is unknown only if the memory cannot be
+// read, or the array is empty.
+std::vector<Finding> search_thoroughly(const std::vector<Sought>& arrays, bool (*may_be_part)(uint64_t));
 
 }  // namespace farsolve::stand_in

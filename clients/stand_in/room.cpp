@@ -24,7 +24,7 @@ void withdraw(Marks marks) {
 
 void RoomWait::end_needless_pins() {
   if (std::exchange(has_looked_at_pins_, true)) return;
-  program_may_use_factors() ? Factors::release_superseded(Effort::any) : Factors::unpin_all();
+  program_may_use_factors() ? Factors::release_superseded(Factors::Effort::any) : Factors::unpin_all();
 }
 
 RoomWait::Advice RoomWait::beside_own_pins(Clock::duration patience, Marks marks) {

@@ -88,6 +88,40 @@ def test_a_matrix_goes_with_its_handle_unless_it_has_a_name(cluster: Cluster) ->
         lu.solve(b)
 
 
+@pytest.mark.parametrize("name", [None, "named"])
+def test_a_forked_child_frees_only_its_own_hold(cluster: Cluster, name: str | None) -> None:
+    script = f"""if True:
+        import os, sys, farsolve, numpy
+        with farsolve.lu_factor(numpy.eye(5), id={name and new_id()!r}) as lu:
+            for solves in False, True:
+                if os.fork() == 0:
+                    sys.exit(solves and int(lu.solve(numpy.ones(5)).sum() != 5))
+                assert os.wait()[1] == 0 and lu.solve(numpy.ones(5)).sum() == 5
+        print(lu.id)"""
+    job_id = subprocess.check_output([sys.executable, "-c", script], text=True).strip()
+    assert cluster.run("status", job_id).code == NO_SUCH_JOB
+
+
+def test_a_matrix_without_a_name_goes_once_its_handle_and_the_forked_children_have(cluster: Cluster) -> None:
+    script = """if True:
+        import os, farsolve, numpy
+        lu, (go_on, tell) = farsolve.lu_factor(numpy.eye(5)), os.pipe()
+        if os.fork() == 0:
+            os.close(tell), os.read(go_on, 1)
+            os._exit(int(lu.solve(numpy.ones(5)).sum() != 5))
+        name = lu.id
+        del lu
+        os.close(tell)
+        print(name, os.wait()[1], flush=True), input()"""
+    with subprocess.Popen([sys.executable, "-c", script], text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as program:
+        assert program.stdout
+        name, ending = program.stdout.readline().split()
+        assert ending == "0"
+        wait_until(lambda: cluster.run("status", name).code == NO_SUCH_JOB, "the matrix to go")
+        program.communicate("\n")
+
+
 PROGRAM = """
 import os, sys, farsolve, numpy
 lu = farsolve.lu_factor(numpy.eye(50), keep=sys.argv[1])

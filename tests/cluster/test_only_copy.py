@@ -56,22 +56,60 @@ def test_a_matrix_stays_pinned_while_a_forked_child_lives(cluster: Cluster, scra
         """, new_user(cluster).config)
 
 
-def test_a_second_process_takes_the_pin_over_when_the_first_ends(cluster: Cluster, scratch: Path) -> None:
+def test_a_second_process_holds_the_pin_when_the_first_ends(cluster: Cluster, scratch: Path) -> None:
     user = new_user(cluster)
     run_python(scratch, """
-        import sys, time
+        import sys
         first = subprocess.Popen([sys.executable, "-uc", "import numpy as np, scipy.linalg as sl;"
                                   "np.save('lu', sl.lu_factor(2 * np.eye(300))[0]); print(); input()"],
                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         first.stdout.readline()
         assert np.allclose(sl.lapack.dgetrs(np.load("lu.npy"), np.zeros(300), 2 * x)[0], x)
         first.communicate(os.linesep.encode())
-        deadline = time.monotonic() + 120
-        while not jobs()[0]["matrix"]["pinned"]:
-            assert time.sleep(0.5) or time.monotonic() < deadline
+        assert jobs()[0]["matrix"]["pinned"]
         """, user.config)
     job, = (job for job in user.run("list", json=True).json if "/" not in job["id"])
     user.watch(job["id"], lambda job: not job["matrix"]["pinned"])
+
+
+def test_a_process_that_only_solves_ends_its_own_pins_and_no_other(cluster: Cluster, scratch: Path) -> None:
+    run_python(scratch, """
+        import sys
+        user = subprocess.Popen([sys.executable, "-uc", "import sys, numpy as np, scipy.linalg as sl\\n"
+                                 "lu = np.zeros((300, 300), order='F')\\n"
+                                 "for line in sys.stdin:\\n"
+                                 "    lu[:] = np.load('lu.npy')\\n"
+                                 "    print(sl.lapack.dgetrs(lu, np.zeros(300), np.ones(300))[1])"],
+                                stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+        lu = a.copy("F")
+        for k in range(3):
+            lu[:] = (k + 1) * a
+            sl.lapack.dgetrf(lu, overwrite_a=True)
+            np.save("lu.npy", lu)
+            print(file=user.stdin)
+            assert int(user.stdout.readline()) == 0
+        assert [job["matrix"]["pinned"] for job in jobs()] == [False, False, True]
+        user.communicate()
+        assert [job["matrix"]["pinned"] for job in jobs()] == [False, False, True]
+        """, new_user(cluster).config)
+
+
+def test_small_factors_in_a_large_program_are_pinned_just_while_it_has_a_copy(cluster: Cluster,
+                                                                              scratch: Path) -> None:
+    run_python(scratch, """
+        other, work = np.ones(2**26), np.zeros((100, 100), order="F")
+        for k in range(3):
+            work[:] = (k + 1) * a[:100, :100]
+            pivots = sl.lapack.dgetrf(work, overwrite_a=True)[1]
+            if k == 0:
+                kept = work.copy()
+        assert [job["matrix"]["pinned"] for job in jobs()] == [True, True, True]
+        unknown = (work.view(np.uint64) ^ np.uint64(1)).view(float)  # each counts as a further matrix
+        for k in range(66):
+            with pytest.raises(Exception):
+                sl.lu_solve((unknown, pivots), x[:100], check_finite=False)
+        assert [job["matrix"]["pinned"] for job in jobs()] == [True, False, True]
+        """, new_user(cluster).config)
 
 
 def test_a_loop_over_more_matrices_than_disks_or_quota_hold_goes_on(new_cluster: NewCluster,

@@ -41,8 +41,8 @@ int farsolve_open_only_copy(const char* id, int64_t n, int type, int64_t* job);
 /* For the stand-ins, whose program has no other copy of the matrix. `job` is a handle of farsolve.h, to a
  * solved job. The matrix is pinned while the handle is open, or a child lives that was forked meanwhile. If
  * the pin outlasts the handle, it then runs its time. After the pin, the matrix stays for as long as there is
- * room. */
-int farsolve_hold_only_copy(int64_t job, int pin_outlasts_handle);
+ * room. Each handle has a pin of its own, unless the process was forked from one that held the matrix. */
+int farsolve_hold_only_copy(int64_t job, int pin_outlasts_handle, int parent_holds);
 
 #ifdef __cplusplus
 }

@@ -277,7 +277,10 @@ Json hold_attached(Call& call, const Json& request) {
   return {};
 }
 
-Json free_own(Call&, const Json& request) { return end_lease(text(request, "lease")); }
+Json free_own(Call&, const Json& request) {
+  const bool erases = request.value("erases", false);
+  return end_lease(text(request, "lease"), erases ? std::optional(Parting::erase_at_once) : std::nullopt);
+}
 
 Json cancel(Call& call, const Json& request) {
   return client::cancel(call.cluster(), text(request, "id")).value();

@@ -5,6 +5,7 @@
 #include "control/jobs/pins.hpp"
 #include "core/api/patched_matrix.hpp"
 #include "node/jobs/promised_room.hpp"
+#include "node/saving/pin_terms.hpp"
 #include "node/saving/stored_input.hpp"
 #include "store/space/ledger.hpp"
 
@@ -72,11 +73,14 @@ class Pinning : PinServices {
       order_.check_client_waits();
       const double now_s = this_runtime().cluster_time_s();
       pb::Pin& pin = control::pin_to_change(job);
+      const double over_by_s = control::time_for_expiry_s();
+      if (order_.keep_s == 0) end_term(pin, order_.holder, over_by_s);
+      if (order_.keep_s > 0) {
+        if (is_in_doubt || pin.until_s() < now_s + kLongestWriteS) pin.set_unchecked(true);
+        const double from_s = std::max(now_s, job.timing().ended_at_s());
+        extend_term(pin, order_.holder, from_s + *order_.keep_s, over_by_s);
+      }
       if (order_.held) note_holder(pin, order_.holder, *order_.held);
-      if (order_.keep_s == 0) pin.clear_until_s();
-      if (!(order_.keep_s > 0)) return;
-      if (is_in_doubt || pin.until_s() < now_s + kLongestWriteS) pin.set_unchecked(true);
-      pin.set_until_s(std::max(pin.until_s(), std::max(now_s, job.timing().ended_at_s()) + *order_.keep_s));
     });
   }
 
@@ -95,6 +99,14 @@ class Pinning : PinServices {
       });
     }
     const Code code = secured.error().code;
+    // All of it may lie on them.
+    if (code == Code::not_found && !order_.can_send &&
+        !std::ranges::all_of(directory.workers(), &Member::live)) {
+      throw Failure(
+          error(Code::unavailable,
+                "the matrix of job {} is on none of the live workers; try again when the others are back",
+                job_.id()));
+    }
     if (code == Code::not_found || code == Code::corrupt) return ask_for_parts();
     if (code == Code::no_space) make_room();
     throw Failure({Code::unavailable, secured.error().message});

@@ -9,9 +9,9 @@ namespace farsolve::node {
 // What is left out stays as it is.
 struct PinOrder {
   std::optional<Digest> input = {};   // of the only job that is meant
-  std::optional<double> keep_s = {};  // at least so long from now. Zero ends the pin
+  std::optional<double> keep_s = {};  // at least so long from now. Zero ends the holder's term
   std::optional<bool> held = {};      // see pb::Pin
-  std::string holder = {};            // without one, `held` speaks for all
+  std::string holder = {};            // without one, `held` and a pin's end speak for all
   bool can_send = false;              // the client has the matrix
   std::function<void()> check_client_waits = [] {};
 };
