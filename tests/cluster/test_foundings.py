@@ -135,8 +135,9 @@ def test_the_two_voters_of_a_single_site_keep_their_database_through_each_restar
 
 
 @pytest.mark.parametrize("ballast_mb", [0, 70])
-def test_voters_come_back_on_full_disks(new_cluster: NewCluster, example: Example, ballast_mb: int) -> None:
-    """With the ballast, the database is too large to be copied."""
+def test_voters_on_full_disks_keep_their_databases(new_cluster: NewCluster, example: Example,
+                                                   ballast_mb: int) -> None:
+    """With the ballast, the database is too large to be copied, and they wait for room."""
     def trial() -> None:
         try:
             own_mounts()
@@ -150,6 +151,9 @@ def test_voters_come_back_on_full_disks(new_cluster: NewCluster, example: Exampl
         cluster.restart(*cluster.voters())
         decisions = Decisions(cluster, example)
         decisions.make()
+        flushed = example("random", 200, seed=4)
+        run = cluster.run("begin", "flushed").checked().stdout.strip()
+        cluster.run("upload", flushed.a, id="flushed", n=200, run=run).checked()
         etcdctl(cluster, "voter1", "put", "sample", "all-is-sound")
         voter = cluster.node("voter1")
         for key in range(ballast_mb):
@@ -162,8 +166,17 @@ def test_voters_come_back_on_full_disks(new_cluster: NewCluster, example: Exampl
                 reserve.unlink()  # a spare file of etcd's log, whose room could let the database be copied
             Path(disk, "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 10**7))
         cluster.restart(*cluster.voters(), *cluster.workers())
+        if ballast_mb:
+            logs = [Path(node.log) for node in cluster.nodes("voter")]
+            wait_until(lambda: any("found no etcd cluster yet" in log.read_text() for log in logs),
+                       "the founding to be put off")
+            assert not decisions.are_served()
+            for disk in disks:
+                Path(disk, "filler").unlink()
         decisions.check()
-        assert has_sample(cluster, "voter1", b"all-is-sound") == (ballast_mb == 0)
+        assert has_sample(cluster, "voter1", b"all-is-sound")
+        cluster.run("commit", "flushed", flushed.b, run=run).checked()
+        cluster.finish("flushed", flushed)
         before = member_ids(cluster)
         cluster.restart("voter2")
         assert replaced(cluster, before) == {"voter2"}

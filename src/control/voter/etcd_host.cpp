@@ -103,7 +103,11 @@ void EtcdHost::run(const Start& start) {
 EtcdLaunch EtcdHost::prepare(const Start& start) {
   files_.clear_member_folder();
   files_.clear_scratch();
-  files_.make_room(start.charter.seed().size());
+  // An offer comes from the leader of a cluster that runs, so no founding needs this voter's database.
+  if (!files_.make_room(start.charter.seed().size()) && start.offer) {
+    spdlog::warn("This voter's disk is short of room, so it keeps no old database while it joins the others");
+    files_.drop_old_database();
+  }
   EtcdLaunch launch{.self = voters_.self(),
                     .folder = files_.member_folder(),
                     .run_folder = files_.run_folder(),

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "control/etcd/sealed_file.hpp"
 #include "control/voter/etcd_process.hpp"
 #include "core/runtime/fiber.hpp"
 #include "core/validation.hpp"
@@ -137,6 +138,21 @@ void for_each_put(const Record::Entry& entry, const std::function<void(const pb:
   }
 }
 
+std::string saved_tail_in(const std::string& member_folder) { return member_folder + "/log-tail"; }
+
+std::optional<std::vector<pb::etcd::Txn>> load_saved_tail(Disk& disk, const std::string& member_folder) {
+  const auto bytes = load_sealed(disk, saved_tail_in(member_folder));
+  pb::etcd::SavedTail saved;
+  // An earlier release may have replayed the log, and left this file behind.
+  if (!bytes || !saved.ParseFromString(bytes.value()) ||
+      saved.applied_index() != applied_index(disk, member_folder))
+    return std::nullopt;
+  std::vector<pb::etcd::Txn> tail;
+  for (const std::string& each : saved.txns())
+    validate(tail.emplace_back().ParseFromString(each), "etcd logs transactions");
+  return tail;
+}
+
 }  // namespace
 
 std::vector<Disk::Entry> log_files(Disk& disk, const std::string& member_folder) {
@@ -166,6 +182,7 @@ bool for_each_logged_put(Disk& disk, const std::string& member_folder, const std
 }
 
 std::vector<pb::etcd::Txn> log_tail(Disk& disk, const std::string& member_folder) {
+  if (const auto saved = load_saved_tail(disk, member_folder)) return *saved;
   const std::string log = member_folder + "/" + kEtcdLog;
   std::vector<Disk::Entry> files = log_files(disk, member_folder);
   if (files.empty()) return {};
@@ -191,6 +208,19 @@ std::vector<pb::etcd::Txn> log_tail(Disk& disk, const std::string& member_folder
       validate(tail.emplace_back().ParseFromString(request.txn()), "etcd logs transactions");
   }
   return tail;
+}
+
+void save_log_tail(Disk& disk, const std::string& member_folder) {
+  pb::etcd::SavedTail saved;
+  saved.set_applied_index(applied_index(disk, member_folder));
+  for (const pb::etcd::Txn& each : log_tail(disk, member_folder)) saved.add_txns(each.SerializeAsString());
+  if (!saved.txns().empty())
+    save_sealed(disk, saved_tail_in(member_folder), saved.SerializeAsString()).value();
+}
+
+void remove_log(Disk& disk, const std::string& member_folder) {
+  disk.remove(member_folder + "/" + kEtcdLog).value();
+  disk.remove(saved_tail_in(member_folder)).value();
 }
 
 }  // namespace farsolve::control

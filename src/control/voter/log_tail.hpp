@@ -13,6 +13,11 @@ namespace farsolve::control {
 // last may never have been committed, which the log cannot tell. Waits in a fiber, and throws Failure.
 std::vector<pb::etcd::Txn> log_tail(Disk& disk, const std::string& member_folder);
 
+// Saves them in a small file, from which log_tail() takes them once the log is gone.
+void save_log_tail(Disk& disk, const std::string& member_folder);
+// And that file.
+void remove_log(Disk& disk, const std::string& member_folder);
+
 // The oldest first.
 std::vector<Disk::Entry> log_files(Disk& disk, const std::string& member_folder);
 

@@ -68,8 +68,8 @@ class PrivateCopy final : public MemberHost::OldDatabase {
     std::ignore = capture([&] { sums_ = files.sums_of_old_database(); });  // before the log goes
     const Status replayed = capture([&] {
       const auto tail = files.tail_of_old_log();
-      files.make_room();
       if (tail.empty()) return;
+      if (!files.make_room()) throw Failure(error(Code::no_space, "its disk is short of room"));
       const std::filesystem::path copy = etcd_.emplace(loop, files, self, own).folder / kEtcdDatabase;
       clear_alarms(etcd_->line);  // the log may have, before these
       for (const pb::etcd::Txn& request : tail) etcd_->run(request);
@@ -80,13 +80,22 @@ class PrivateCopy final : public MemberHost::OldDatabase {
     etcd_.reset();
     files.clear_scratch();
     const Status opened = capture([&] {
-      files.make_room();
+      const bool has_room = files.make_room();
       facts_ = files.facts_of_old_database();
       if (facts_.size() == 0) return;
+      // Without its last commits, it would pass for all that this voter has.
+      if (!has_room || (!replayed && replayed.error().code == Code::no_space))
+        throw Failure(error(Code::no_space, "its disk is short of room"));
       etcd_.emplace(loop, files, self, own);
       facts_.set_revision(note_contents(0));
     });
-    if (!opened) spdlog::warn("This voter's old database cannot be read: {}", opened.error().message);
+    if (opened) return;
+    spdlog::warn("This voter's old database cannot be read: {}", opened.error().message);
+    etcd_.reset();
+    files.clear_scratch();
+    // etcd does not say why it fails, and the disk may have filled meanwhile.
+    const auto room = files.largest_seed();
+    if (opened.error().code == Code::no_space || (room && *room < facts_.size())) facts_.set_largest_seed(-1);
   }
 
   pb::DatabaseFacts examine(const pb::ExamineDatabase& request) override {

@@ -61,11 +61,21 @@ std::optional<int> choose_seed(const Databases& candidates, std::size_t voters) 
   return std::ranges::max_element(sound, {}, freshness)->first;
 }
 
-bool have_room(const Databases& founders, std::int64_t size, std::size_t voters) {
-  const auto has_room = [&](const auto& each) {
-    return !each.second.has_largest_seed() || each.second.largest_seed() >= size;
+bool may_found(const Databases& answers, const Databases& candidates, std::size_t voters) {
+  const auto has_room_for = [](const pb::DatabaseFacts& facts, std::int64_t size) {
+    return !facts.has_largest_seed() || facts.largest_seed() >= size;
   };
-  return 2 * std::size_t(std::ranges::count_if(founders, has_room)) > voters;
+  const auto is_unread = [&](const auto& each) {
+    return each.second.revision() == 0 && each.second.size() > 0 &&
+           !has_room_for(each.second, each.second.size());
+  };
+  if (std::ranges::any_of(answers, is_unread) && 2 * sound_among(candidates, voters).size() < voters)
+    return false;
+  const auto seed = choose_seed(candidates, voters);
+  const auto can_start = [&](const auto& each) {
+    return !seed || has_room_for(each.second, candidates.at(*seed).size());
+  };
+  return 2 * std::size_t(std::ranges::count_if(answers, can_start)) > voters;
 }
 
 }  // namespace farsolve::control

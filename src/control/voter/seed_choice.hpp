@@ -21,7 +21,8 @@ Databases sound_among(const Databases& candidates, std::size_t voters);
 // The freshest of those.
 std::optional<int> choose_seed(const Databases& candidates, std::size_t voters);
 
-// Whether a majority of the voters could start from a seed of that size, for all that is known.
-bool have_room(const Databases& founders, std::int64_t size, std::size_t voters);
+// Whether a founding may go on, given the founders that have answered. It makes every old database void, and
+// those alone know the open uploads. So silence or a full disk is a reason to wait, and never to begin empty.
+bool may_found(const Databases& answers, const Databases& candidates, std::size_t voters);
 
 }  // namespace farsolve::control

@@ -48,7 +48,7 @@ void SeedExchange::set_enlisted(bool enlisted) {
   if (!enlisted) open_.reset();
 }
 
-bool SeedExchange::complete(pb::Charter& charter) {
+SeedExchange::Completion SeedExchange::complete(pb::Charter& charter) {
   Databases databases;
   for (int voter = 0; voter < charter.founders_size(); ++voter) {
     if (charter.founders(voter) != 0) databases[voter] = {};
@@ -58,13 +58,16 @@ bool SeedExchange::complete(pb::Charter& charter) {
     charter.set_number(std::max(charter.number(), facts.charter().number() + 1));
 
   const Databases founders = std::exchange(databases, candidates_among(databases));
-  examine(databases);
+  Databases answers = founders;
+  for (const int silent : examine(databases)) answers.erase(silent);
+  if (!may_found(answers, candidates_among(databases), voters_.all.size())) return Completion::must_wait;
   const auto chosen = choose_seed(candidates_among(databases), voters_.all.size());
   const auto has_voted = [](const auto& founder) { return founder.second.charter().token() != 0; };
   const bool is_freshest =
       std::ranges::none_of(founders, has_voted) ||
       2 * sound_among(candidates_among(databases), voters_.all.size()).size() >= voters_.all.size();
-  if (!chosen || !have_room(founders, databases[*chosen].size(), voters_.all.size())) return is_freshest;
+  const Completion completion = is_freshest ? Completion::sure : Completion::unsure;
+  if (!chosen) return completion;
   const pb::Charter& kept = databases[*chosen].charter();
   // One without a charter, beside one with, may be no more than a copy of a stale seed.
   const auto has_database = [&](const auto& founder) {
@@ -78,11 +81,14 @@ bool SeedExchange::complete(pb::Charter& charter) {
   charter.mutable_seed()->set_voter(*chosen);
   charter.mutable_seed()->set_size(databases[*chosen].size());
   charter.mutable_seed()->set_checksum(databases[*chosen].checksum());
-  return is_freshest;
+  return completion;
 }
 
-// Asks each about the revisions that any of them is known to end at.
-void SeedExchange::examine(Databases& databases) {
+// Asks each about the revisions that any of them is known to end at. Takes out those that do not
+// answer, and returns them.
+std::set<int> SeedExchange::examine(Databases& databases) {
+  std::set<int> silent;
+  for (const auto& [voter, facts] : databases) silent.insert(voter);
   pb::ExamineDatabase request;
   for (auto& [voter, facts] : databases) request.add_revisions(std::exchange(facts, {}).revision());
   const Instant began = now();
@@ -91,13 +97,18 @@ void SeedExchange::examine(Databases& databases) {
   Scope calls;
   for (auto& each : databases) {
     calls.spawn([&] {
-      if (const auto reply = ask<pb::DatabaseFacts>(each.first, request)) each.second = reply->message;
+      if (const auto reply = ask<pb::DatabaseFacts>(each.first, request))
+        each.second = reply->message, silent.erase(each.first);
       ++ended;
       one_ended.notify();
     });
   }
   one_ended.wait([&] { return 2 * ended >= databases.size(); });
   one_ended.wait_for(kTimeForStragglers + (now() - began), [&] { return ended == databases.size(); });
+  calls.cancel();
+  calls.join();
+  for (const int voter : silent) databases.erase(voter);
+  return silent;
 }
 
 pb::DatabaseFacts SeedExchange::examine_own(const pb::ExamineDatabase& request) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "control/voter/member_host.hpp"
 #include "control/voter/seed_choice.hpp"
 #include "control/voter/voter_gossip.hpp"
@@ -16,15 +18,19 @@ class SeedExchange {
   // A caller may have gone on without waiting for it.
   void await_end_of_examination() { std::ignore = one_examination_.acquire(); }
   // For a caller: adds the number and the seed to a charter that has its founders.
-  // Returns false if too few databases are sound to be sure that one has the last commit.
-  bool complete(pb::Charter& charter);
+  enum class Completion {
+    sure,
+    unsure,     // too few databases are sound to be sure that one has the last commit
+    must_wait,  // see may_found()
+  };
+  Completion complete(pb::Charter& charter);
   // Throws Failure.
   Buffer read_seed(const pb::Charter& charter, Bytes offset, Bytes size);
 
  private:
   template <class Reply, class Request>
   Result<With<Reply>> ask(int voter, const Request& request);
-  void examine(Databases& databases);
+  std::set<int> examine(Databases& databases);
   pb::DatabaseFacts examine_own(const pb::ExamineDatabase& request);
   Buffer read(const pb::ReadSeed& request);
 

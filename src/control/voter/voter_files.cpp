@@ -15,7 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 const fs::path kMember = "etcd", kOld = "old-etcd", kScratch = "scratch", kDamaged = "damaged-etcd";
-const fs::path kCharter = "charter";
+const fs::path kCharter = "charter", kReplayed = "replayed";
 constexpr Index kDamagedFoldersKept = 3;
 constexpr Bytes kNewLog = 2 * 64'000'000;  // etcd allocates two files at its start
 
@@ -71,12 +71,24 @@ std::optional<Bytes> VoterFiles::largest_seed() {
   return free ? std::optional((*free - kNewLog) / 2) : std::nullopt;
 }
 
-void VoterFiles::make_room(Bytes seed) {
-  for (const fs::path& old : {kOld / kEtcdLog, kOld}) {
-    if (const auto room = largest_seed(); !room || *room >= std::max(seed, size_of_old_database())) return;
-    spdlog::warn("This voter's disk is short of room, so it keeps no {}", old.string());
-    disk_.remove(old).value();
+bool VoterFiles::has_room(Bytes seed) {
+  const auto room = largest_seed();
+  return !room || *room >= std::max(seed, size_of_old_database());
+}
+
+bool VoterFiles::make_room(Bytes seed) {
+  if (has_room(seed)) return true;
+  // First the files that etcd has only reserved, so that there is room to save what the log alone knows.
+  for (const Disk::Entry& file : disk_.list(kOld / kEtcdLog).value()) {
+    if (file.name.ends_with(".tmp")) disk_.remove(kOld / kEtcdLog / file.name).value();
   }
+  if (has_room(seed) || log_files(disk_, kOld).empty()) return has_room(seed);
+  std::ignore = capture([&] { sums_of_old_database(); });
+  const Status saved = capture([&] { save_log_tail(disk_, kOld); });
+  if (!saved && saved.error().code == Code::no_space) return false;
+  spdlog::warn("This voter's disk is short of room, so it keeps only the end of its old log");
+  disk_.remove(kOld / kEtcdLog).value();
+  return has_room(seed);
 }
 
 Bytes VoterFiles::size_of_old_database() const {
@@ -123,12 +135,21 @@ void VoterFiles::renew_entry_sums(const OwnEtcd& etcd, std::string& renewed_in) 
 
 std::optional<EntrySums> VoterFiles::sums_of_old_database() { return close_entry_sums(disk_, kOld); }
 
-std::vector<pb::etcd::Txn> VoterFiles::tail_of_old_log() { return log_tail(disk_, kOld); }
+std::vector<pb::etcd::Txn> VoterFiles::tail_of_old_log() {
+  return finish_replacement(), log_tail(disk_, kOld);
+}
 
-// The log goes first, since its indices mean nothing to the new file.
+// The log's indices mean nothing to the new file, so it must go before that takes the old one's place. The
+// first renaming decides, and a crash after it leaves the rest to the next start.
 void VoterFiles::replace_old_database(const fs::path& scratch) {
-  disk_.remove(kOld / kEtcdLog).value();
-  disk_.rename(scratch.lexically_relative(root_), kOld / kEtcdDatabase).value();
+  disk_.rename(scratch.lexically_relative(root_), kOld / kReplayed).value();
+  finish_replacement();
+}
+
+void VoterFiles::finish_replacement() {
+  if (std::error_code missing; !exists(root_ / kOld / kReplayed, missing)) return;
+  remove_log(disk_, kOld);
+  disk_.rename(kOld / kReplayed, kOld / kEtcdDatabase).value();
 }
 
 pb::DatabaseFacts VoterFiles::facts_of_old_database() {

@@ -29,9 +29,9 @@ class VoterFiles {
 
   // While no member runs: makes room for the next, and keeps the best database. Never waits.
   void clear_member_folder() const;
-  // While no etcd runs. A new member matters more than old files: so where the disk lacks room for one with
-  // that seed, or with the old database's size, the old log goes, and then the old database.
-  void make_room(Bytes seed = 0);
+  // While no etcd runs. Returns whether the disk has room for a member with that seed, and for one with the
+  // old database. If need be the old log goes, but none of its commits: they may be the last copies.
+  bool make_room(Bytes seed = 0);
   // None if the file system does not say how much is free.
   std::optional<Bytes> free_space();
   std::optional<Bytes> largest_seed();
@@ -50,9 +50,12 @@ class VoterFiles {
   // Those that take no etcd to find. The size is 0 if there is no database.
   pb::DatabaseFacts facts_of_old_database();
   Buffer read_old_database(Bytes offset, Bytes size);
+  // Only once a cluster with a leader has taken its place.
   void drop_old_database();
 
  private:
+  bool has_room(Bytes seed);
+  void finish_replacement();
   Bytes size_of_old_database() const;
 
   const std::filesystem::path root_;

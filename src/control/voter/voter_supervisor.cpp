@@ -112,7 +112,15 @@ void VoterSupervisor::close_charter(const VoterView& view) {
     pb::Charter charter = own_.charter();
     require(charter.founders().empty(), "a charter is closed once");
     charter.mutable_founders()->Add(founders.begin(), founders.end());
-    if (!seeds_.complete(charter) && another_enlists(founders)) return gossip_.stir();
+    const SeedExchange::Completion completion = seeds_.complete(charter);
+    if (completion == SeedExchange::Completion::must_wait) {
+      probe("control.founding_put_off");
+      spdlog::warn(
+          "The voters keep their databases and found no etcd cluster yet, since too few of them answer and "
+          "have room on their disks");
+      return rest();
+    }
+    if (completion == SeedExchange::Completion::unsure && another_enlists(founders)) return gossip_.stir();
     probe("control.voters_founded");
     spdlog::info("{} of {} voters found a new etcd cluster, from {} database",
                  std::ssize(founders) - std::ranges::count(founders, 0u), founders.size(),

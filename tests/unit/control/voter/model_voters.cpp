@@ -60,6 +60,8 @@ class ModelVoters::Host final : public MemberHost {
     old_file_ = file_of(opened->facts = voter_.disk);
     opened->facts.set_size(std::ssize(old_file_));
     opened->facts.set_checksum(checksum(old_file_));
+    if (voter_.is_full)
+      opened->facts.clear_revision(), opened->facts.clear_contents(), opened->facts.set_largest_seed(-1);
     return opened;
   }
 

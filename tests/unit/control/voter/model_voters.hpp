@@ -23,7 +23,8 @@ class ModelVoters {
   struct Voter {
     world::Node& node;
     pb::DatabaseFacts disk = {};
-    bool hangs = false;  // its etcd and its disk, but not its supervisor
+    bool hangs = false;    // its etcd and its disk, but not its supervisor
+    bool is_full = false;  // its old database cannot be read
     bool has_address = true;
     Cluster* cluster = nullptr;
     pb::Charter charter = {};

@@ -32,6 +32,20 @@ class OldDatabases : public LoneEtcd {
     return commit({.puts = {{"unconditional", ""}}})->revision;
   }
 
+  // The database's file is put back to where it was before those writes.
+  Revision write_a_chain_only_to_the_log() {
+    const std::filesystem::path file = files.member_folder() / kEtcdDatabase, copy = folder / "earlier";
+    Revision last = 0;
+    with_member({}, [&] {
+      etcd.call("/etcdserverpb.Maintenance/Defragment", pb::etcd::Nothing(), Seconds(60));  // saves the file
+      copy_file(file, copy);
+      last = write_a_chain();
+    });
+    std::filesystem::rename(copy, file);
+    files.clear_member_folder();
+    return last;
+  }
+
   pb::DatabaseFacts examine() {
     files.clear_member_folder();
     return open_in_private(loop, files, voter, {})->examine({});
@@ -49,6 +63,37 @@ TEST_F(OldDatabases, HaveTheVeryLastCommitBeforeAKillHoweverOftenTheyAreOpened) 
       EXPECT_EQ(examine().revision(), last);
       EXPECT_EQ(examine().revision(), last);
     }
+  });
+}
+
+TEST_F(OldDatabases, LoseNoCommitWhenTheirLogGoesToMakeRoom) {
+  block_on(loop, [&] {
+    const Revision last = write_a_chain_only_to_the_log();
+    EXPECT_FALSE(files.make_room(Bytes(1) << 60));
+    EXPECT_FALSE(exists(folder / "data/old-etcd" / kEtcdLog));
+    for (int i = 0; i < 2; ++i) EXPECT_EQ(examine().revision(), last);
+    EXPECT_FALSE(exists(folder / "data/old-etcd/log-tail"));
+  });
+}
+
+// The replacement is stopped after the log has gone, by a folder in the database's place.
+TEST_F(OldDatabases, LoseNoCommitToAPowerCutWhileTheyAreReplaced) {
+  block_on(loop, [&] {
+    const Revision last = write_a_chain_only_to_the_log();
+    const std::filesystem::path old = folder / "data/old-etcd";
+    copy(old, folder / "before", std::filesystem::copy_options::recursive);
+    ASSERT_EQ(examine().revision(), last);
+    const std::filesystem::path replayed = files.new_scratch();
+    std::filesystem::rename(files.old_database(), replayed);
+    remove_all(old);
+    std::filesystem::rename(folder / "before", old);
+
+    std::filesystem::rename(files.old_database(), folder / "lagging");
+    create_directory(files.old_database());
+    EXPECT_FALSE(capture([&] { files.replace_old_database(replayed); }));
+    remove(files.old_database());
+    std::filesystem::rename(folder / "lagging", files.old_database());
+    EXPECT_EQ(examine().revision(), last);
   });
 }
 

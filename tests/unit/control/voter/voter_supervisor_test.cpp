@@ -148,6 +148,31 @@ TEST_F(Supervisors, ADiskThatHangsHoldsUpNoFounding) {
   });
 }
 
+TEST_F(Supervisors, FullDisksPutAFoundingOffAndNeverMakeItBeginEmpty) {
+  run([&] {
+    for (int voter = 0; voter < 8; ++voter) voters[voter].node.lose_power(), voters[voter].is_full = true;
+    const Index last_revision = voters[7].disk.revision();
+    restart({0, 1, 2, 3, 4, 5, 6, 7});
+    sleep_for(kLong);
+    EXPECT_EQ(voters.clusters_started(), 1);
+    for (int voter = 0; voter < 5; ++voter) voters[voter].is_full = false;
+    EXPECT_TRUE(voters.commit_with(5, 2 * kSoon));
+    EXPECT_EQ(seed_revision(), last_revision);
+  });
+}
+
+TEST_F(Supervisors, SoDoDisksThatHang) {
+  run([&] {
+    for (int voter = 0; voter < 8; ++voter) voters[voter].node.lose_power(), voters[voter].hangs = true;
+    const Index last_revision = voters[7].disk.revision();
+    restart({0, 1, 2, 3, 4, 5, 6, 7});
+    sleep_for(4 * kLong);
+    for (int voter = 0; voter < 8; ++voter) voters[voter].hangs = false;
+    expect_all_to_vote_after_foundings(1);
+    EXPECT_EQ(seed_revision(), last_revision);
+  });
+}
+
 TEST_F(Supervisors, AFoundingThatLosesHalfOfItsFoundersIsFollowedByAnother) {
   run([&] {
     restart({0, 1, 2, 3});
