@@ -91,11 +91,27 @@ Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store:
   if (counted.needed(claim) > room.free + room.stored) room.stored += room_of_pieces(job, claim);
   const auto shortage = counted.shortage(claim, room);
   if (!shortage) return {};
-  store_.make_room(*shortage);  // even behind others, so that all who fit get in together
+  // Even behind others, so that all who fit get in together. But an idle claim lapses before any cache goes.
+  store::Ledger alive = counted;
+  for (auto* uploads : {&alive.line.granted, &alive.line.waiting_ahead})
+    std::erase_if(*uploads, [&](const OpenClaim& upload) { return may_be_abandoned(upload); });
+  is_met(alive.shortage(claim, room));
   room.free += store_.usage().evictable * ledger.disks.count();  // caches are spread evenly
   if (!ledger.is_hopeless(claim, room) || std::ssize(room.free_by_worker) < ledger.disks.count())
     return wait(counted.line);
   return error(Code::no_space, "{} ({})", wait(counted.line).message, kFilledByPins);
+}
+
+// A touch has no time, so an old upload's first one may be of any age.
+bool RoomFinder::may_be_abandoned(const OpenClaim& upload) {
+  std::erase_if(last_touches_,
+                [&](const auto& entry) { return now() - entry.second.seen_at > lapse_after_; });
+  LastTouch& last = last_touches_.try_emplace(upload.id, LastTouch{upload.touched, now()}).first->second;
+  if (upload.touched > last.revision) last = {upload.touched, now(), true};
+  if (last.is_news) return false;
+  const auto job = table_.peek(upload.id);
+  return !job || Seconds(this_runtime().cluster_time_s() - job->timing().created_at_s()) >=
+                     std::min(lapse_after_, Seconds(settings_.upload_expiry_s));
 }
 
 Status RoomFinder::find_in_reserve(const pb::Job& job, store::Ledger ledger) {

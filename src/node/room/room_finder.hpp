@@ -54,6 +54,13 @@ class RoomFinder {
     Instant seen_at;
   };
 
+  struct LastTouch {
+    control::Revision revision = 0;
+    Instant seen_at;
+    bool is_news = false;  // it has followed another that this worker has seen
+  };
+
+  bool may_be_abandoned(const OpenClaim& upload);
   void take_turn_to_measure(const std::string& id);
   store::Room measure(const pb::Claim& claim, const store::Ledger& ledger);
   Bytes room_of_pieces(const pb::Job& job, const pb::Claim& claim);
@@ -68,6 +75,7 @@ class RoomFinder {
   const Seconds lapse_after_;
   std::map<control::Revision, Instant> first_seen_;  // of the uploads' latest touches
   std::map<std::string, Standstill> standstills_;    // by the waiting upload
+  std::map<std::string, LastTouch> last_touches_;    // by the upload that is in another's way
   std::set<std::string> turns_;  // the uploads whose turn to measure this worker has taken, and not used
 };
 

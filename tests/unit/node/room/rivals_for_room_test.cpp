@@ -42,6 +42,36 @@ TEST_F(RivalsForRoom, AreNotBothGrantedWhenTheyComeBackAtOnce) {
   });
 }
 
+// Each upload fits, and no two do.
+TEST_F(RivalsForRoom, HaveCachesEvictedOnlyIfBothShowSignsOfLife) {
+  resize_disks(6);
+  cluster.run([&] {
+    const auto room_in_demand = [&] {
+      return cluster.at("b1", [](Worker& w) { return Result(w.store().room_in_demand()); }).value();
+    };
+    open("a1", "abandoned").value();
+    sleep_for(Seconds(cluster.settings.upload_expiry_s / 2));
+    ASSERT_FALSE(open("a1", "newcomer"));
+    Bytes asked_for = 0;
+    EXPECT_TRUE(world::eventually(
+        [&] {
+          sleep_for(Seconds(2)), asked_for += room_in_demand();
+          return open("a1", "newcomer").ok();
+        },
+        Seconds(600)));
+    EXPECT_EQ(asked_for, 0);
+
+    for (int seconds = 0; seconds < 300; seconds += 10)
+      open("a2", "newcomer").value(), sleep_for(Seconds(10));
+    EXPECT_TRUE(world::eventually(
+        [&] {
+          sleep_for(Seconds(2)), open("a2", "newcomer").value();
+          return !open("b2", "third") && room_in_demand() > 0;
+        },
+        Seconds(60)));
+  });
+}
+
 // The disks hold the long job with its snapshots, or the pin beside it without them.
 class APinBesideALongJob : public RivalsForRoom {
  protected:
