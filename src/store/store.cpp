@@ -33,8 +33,9 @@ Status Store::open() {
                          parts.pace);
   parts.trimmer.emplace(parts.rpc, parts.peers, parts.local_store, parts.fetcher, parts.block_writer,
                         parts.pace);
-  parts.parity_sender.emplace(parts.rpc, parts.peers, parts.local_store);
   parts.copy_sender.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, parts.block_writer);
+  parts.parity_sender.emplace(parts.rpc, parts.peers, parts.local_store,
+                              [&parts] { parts.copy_sender->send_ahead(); });
   return {};
 }
 
@@ -160,7 +161,7 @@ bool Store::has_other_version(const BlockId& id, Bytes size) const {
   return false;
 }
 
-bool Store::owes_copy_of(const BlockId& id) const { return parts_->copy_sender->owes(id); }
+bool Store::owes_copies() const { return parts_->copy_sender->owes_any(); }
 
 Status Store::send_parity(const std::vector<BlockId>& blocks) {
   return capture([&] { parts_->parity_sender->send_own(blocks); });

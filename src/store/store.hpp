@@ -102,8 +102,8 @@ class Store {
   // The same for any of a bucket's blocks. In both, a block with the same content does for one that is gone.
   Result<std::vector<Holding>> protect_blocks(const std::string& bucket, const std::vector<BlockId>& blocks,
                                               Redundancy redundancy, Bytes* wan_bytes = nullptr);
-  // Whether this worker has yet to send the block's second copy. Never waits.
-  bool owes_copy_of(const BlockId& id) const;
+  // Whether this worker has yet to send any block's second copy. Never waits.
+  bool owes_copies() const;
   // Best effort: sends out the fragments of blocks that were put on this disk alone, and have since been
   // copied.
   Status send_parity(const std::vector<BlockId>& blocks);
@@ -142,8 +142,9 @@ class Store {
   void make_room(Bytes free_per_worker);
   // How much of this worker's disk has been asked for in that way, or by a put that did not fit.
   Bytes room_in_demand() const;
-  // Whether the disks are so empty that a cache of this size would keep its parity. Asks the workers.
-  bool has_room_for_parity_of_cache(Bytes size);
+  // Whether the disks are so empty that a cache of this size would keep its parity. Some of that may be in
+  // `bucket` already. Asks the workers.
+  bool has_room_for_parity_of_cache(Bytes size, const std::string& bucket = {});
 
   // Asks the workers, so both figures are fresh and agree. One that does not answer has no room.
   Room room(const std::vector<std::string>& buckets);

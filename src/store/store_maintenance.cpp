@@ -32,7 +32,9 @@ void Store::maintain(AskRetention retention, AnnounceEviction announce) {
     });
   };
   parts.collector.emplace(parts.runtime, parts.rpc, parts.peers, parts.disk, parts.local_store,
-                          parts.retention, std::move(announce));
+                          parts.retention, std::move(announce), [&parts](const std::vector<Holding>& blocks) {
+                            return parts.cache_keeper->copy_away({parts.peers.self()}, blocks).ok();
+                          });
   parts.cache_keeper.emplace(parts.peers, *parts.collector);
   parts.repair_scanner.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, *parts.repairer,
                                *parts.copy_sender, *parts.cache_keeper, parts.retention,
@@ -71,8 +73,8 @@ void Store::make_room(Bytes free_per_worker) {
 
 Bytes Store::room_in_demand() const { return parts_->collector ? parts_->collector->room_in_demand() : 0; }
 
-bool Store::has_room_for_parity_of_cache(Bytes size) {
-  return parts_->cache_keeper && parts_->cache_keeper->has_room_for_parity(size);
+bool Store::has_room_for_parity_of_cache(Bytes size, const std::string& bucket) {
+  return parts_->cache_keeper && parts_->cache_keeper->has_room_for_parity(size, bucket);
 }
 
 void Store::wait_for_loss() {

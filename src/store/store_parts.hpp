@@ -34,8 +34,8 @@ struct Store::Parts {
   std::optional<LocalStoreService> service;
   std::optional<Repairer> repairer;
   std::optional<Trimmer> trimmer;
-  std::optional<ParitySender> parity_sender;
   std::optional<CopySender> copy_sender;
+  std::optional<ParitySender> parity_sender;
   // From maintain() on.
   AskRetention retention;
   std::optional<GarbageCollector> collector;

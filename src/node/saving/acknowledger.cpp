@@ -38,7 +38,7 @@ Result<StoredInput> secure_as(pb::Durability least, store::Store& store, const D
   if (least == pb::PARITY) return secure(store::Redundancy::full);
   const auto copied = secure(store::Redundancy::two_copies);
   if (!copied || copied->has_parity || job.options().has_keep_s() ||
-      !store.has_room_for_parity_of_cache(stored_size_of(job)))
+      !store.has_room_for_parity_of_cache(stored_size_of(job), job.matrix().bucket()))
     return copied;
   const auto with_parity = secure(store::Redundancy::full);
   return !with_parity && with_parity.error().code == Code::no_space ? copied : with_parity;

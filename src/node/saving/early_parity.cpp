@@ -44,10 +44,9 @@ void EarlyParity::serve() {
       if (waiting.empty() || now() - waiting.front().came_at < kLeastWait) continue;
       if (const auto goes_on = capture([&] { return may_go_on(upload); }); !goes_on || !goes_on.value())
         waiting.clear();
-      if (cores_are_busy() || memory_is_short()) continue;
+      if (cores_are_busy() || memory_is_short() || store_.owes_copies()) continue;
       std::vector<store::BlockId> batch;
-      for (Bytes size = 0; !waiting.empty() && size < kBatchSize && !store_.owes_copy_of(waiting.front().id);
-           waiting.pop_front())
+      for (Bytes size = 0; !waiting.empty() && size < kBatchSize; waiting.pop_front())
         batch.push_back(waiting.front().id), size += waiting.front().size;
       if (batch.empty()) continue;
       has_sent = store_.send_parity(batch).ok();

@@ -10,8 +10,8 @@ namespace farsolve::node {
 
 // Gives slabs their parity while the rest of their matrix is still on its sender's line, so that the
 // acknowledgement has little left to do. It takes only idle cores, the upkeep's share of the links, and disk
-// room that nobody has claimed. It stops at the commit. Nothing counts on it: the acknowledgement takes an
-// inventory. See journal/4102.
+// room that nobody has claimed. It waits while any block here lacks its second copy, and stops at the commit.
+// Nothing counts on it: the acknowledgement takes an inventory. See journal/4102.
 class EarlyParity {
  public:
   EarlyParity(Runtime& runtime, control::JobTable& table, store::Store& store, const Directory& directory,

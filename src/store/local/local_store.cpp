@@ -120,7 +120,9 @@ Status LocalStore::write(const LoadedPiece& loaded, Terms terms) {
   const std::string& name = piece.block.bucket;
   pin(name);
   const Slot* intact = read(piece.block, piece.shape) ? find(piece.block, piece.shape) : nullptr;
-  if (intact && !intact->segment->set_aside) {
+  // A spare that has to be the home is written again, or it could still be evicted.
+  const bool becomes_home = intact && piece.label.home && !intact->label.home && piece.label.size <= room();
+  if (intact && !intact->segment->set_aside && !becomes_home) {
     pin(name);
     return {};
   }
@@ -459,7 +461,8 @@ void LocalStore::pin(const std::string& bucket) {
   if (const auto found = buckets_.find(bucket); found != buckets_.end()) touch(found->second);
 }
 
-bool LocalStore::drop(const std::string& name, Portion portion, Index version) {
+bool LocalStore::drop(const std::string& name, Portion portion, Index version,
+                      const std::set<BlockId>& spared) {
   const auto found = buckets_.find(name);
   if (found == buckets_.end()) return true;
   Bucket& bucket = found->second;
@@ -468,9 +471,13 @@ bool LocalStore::drop(const std::string& name, Portion portion, Index version) {
     return false;
   }
   for (auto slot = bucket.slots.begin(); slot != bucket.slots.end();) {
-    const bool stays = portion == Portion::spares && slot->second.label.home;
+    const auto& [key, place] = *slot;
+    const bool stays =
+        (portion == Portion::spares && place.label.home) || spared.contains({name, key.index, key.digest});
+    if (!stays && !spared.empty()) trimmed_.emplace(place.segment->name, place.segment);  // they may share it
     slot = stays ? std::next(slot) : forget(bucket, slot);
   }
+  if (!spared.empty()) was_trimmed_.notify();
   if (bucket.slots.empty()) tell_watchers(bucket), buckets_.erase(found);
   tidy();
   return true;

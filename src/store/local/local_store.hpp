@@ -74,7 +74,8 @@ class LocalStore {
 
   void pin(const std::string& bucket);
   // Does nothing, and returns false, if the bucket is being written or is no longer at `version`.
-  bool drop(const std::string& bucket, Portion portion, Index version);
+  // The pieces of `spared` stay in any case.
+  bool drop(const std::string& bucket, Portion portion, Index version, const std::set<BlockId>& spared = {});
 
   Bytes room() const;   // for large blocks
   Index pages() const;  // for records that free no room

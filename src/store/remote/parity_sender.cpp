@@ -32,9 +32,10 @@ using Orders = std::vector<Order>;
 
 }  // namespace
 
-ParitySender::ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store)
+ParitySender::ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store, std::function<void()> send_copies)
     : peers_(peers), local_store_(local_store), in_flight_(kMostInFlight, kMostInFlight / 4) {
-  service_ = serve<pb::StoreSendParity>(rpc, [this](const auto& order) { return send(order); });
+  service_ = serve<pb::StoreSendParity>(
+      rpc, [this, send_copies](const auto& order) { return send_copies(), send(order); });
 }
 
 void ParitySender::order(const std::vector<BlockId>& blocks, const Inventory& inventory, Bytes& wan_bytes) {

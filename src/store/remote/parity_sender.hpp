@@ -11,7 +11,8 @@ namespace farsolve::store {
 // left.
 class ParitySender {
  public:
-  ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store);
+  // It calls `send_copies` before each order, so that no parity passes a block that has one copy.
+  ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store, std::function<void()> send_copies);
 
   // Has the holders of `blocks`, which are in `inventory`, do that. Adds what they sent between sites.
   void order(const std::vector<BlockId>& blocks, const Inventory& inventory, Bytes& wan_bytes);

@@ -34,7 +34,12 @@ bool has_enough_workers_for_parity(const ClusterMap& cluster_map) {
   return cluster_map.tolerance_for(Purpose::repair) >= cluster_map.wanted_tolerance();
 }
 
-bool can_be_recomputed(const BlockId& id) { return id.bucket.starts_with(bucket_name("panel", "")); }
+// For so many bytes that have their copies.
+Bytes room_for_parity(Bytes size, const ClusterMap& cluster_map) {
+  const Bytes planned = planned_bytes_per_worker(size, cluster_map);
+  const Bytes parity = planned - planned_bytes_per_worker(size, cluster_map, false);
+  return std::min(kLeastRoomForParity + kSharesForParity * planned, kRoomBesideParity + parity);
+}
 
 }  // namespace
 
@@ -94,37 +99,56 @@ std::vector<BlockId> CacheKeeper::blocks_for_parity(const std::string& bucket, c
 }
 
 // That happens once, and so cannot fight the collectors.
-bool CacheKeeper::has_room_for_parity(Bytes size) const {
+bool CacheKeeper::has_room_for_parity(Bytes size, const std::string& bucket) const {
   const auto cluster_map = peers_.cluster_map();
   if (!has_enough_workers_for_parity(*cluster_map)) return false;
-  const Bytes planned = planned_bytes_per_worker(size, *cluster_map);
-  const Bytes parity = planned - planned_bytes_per_worker(size, *cluster_map, false);
-  return room_to_spare() >=
-         std::min(kLeastRoomForParity + kSharesForParity * planned, kRoomBesideParity + parity);
+  const Bytes needed = room_for_parity(size, *cluster_map);
+  return room_to_spare() >= needed || (!bucket.empty() && room_to_spare(bucket) >= needed);
 }
 
 Bytes CacheKeeper::room_to_repair(const Inventory& found) {
-  Bytes block_size = kPageSize;
-  bool has_parity = true;
-  for (const auto& [id, health] : found.block_health)
-    block_size = std::max(block_size, health.block_size()), has_parity &= health.has_fragments();
+  const ClusterMap& cluster_map = *found.cluster_map;
+  Bytes block_size = kPageSize, bare_size = 0;
+  bool has_holes = false, is_stripped = false;
+  for (const auto& [id, health] : found.block_health) {
+    block_size = std::max(block_size, health.block_size());
+    if (health.has_fragments()) {
+      has_holes |= !health.is_protected(cluster_map);
+    } else {
+      bare_size += health.block_size() + kPageSize * cluster_map.width();
+      is_stripped |= !health.has_its_copies(cluster_map, Purpose::copies);
+    }
+  }
   const Index blocks = std::ssize(found.block_health);
-  const Bytes planned = planned_bytes_per_worker(block_size * blocks, *found.cluster_map);
-  const Bytes for_new_parity = kLeastRoomForParity + kSharesForParity * planned;
+  const Bytes planned = planned_bytes_per_worker(block_size * blocks, cluster_map);
+  const Bytes after_eviction = kLeastRoomForParity + kSharesForParity * planned;
+  if (is_stripped) return after_eviction;
   // Parity that the collectors have left alone only gets back what a loss has taken: a disk's share at most.
-  return has_parity ? std::min(for_new_parity, planned + 2 * block_size + 2 * blocks * kPageSize)
-                    : for_new_parity;
+  const Bytes for_holes = has_holes || bare_size == 0 ? planned + 2 * block_size + 2 * blocks * kPageSize : 0;
+  return std::min(after_eviction, for_holes + (bare_size > 0 ? room_for_parity(bare_size, cluster_map) : 0));
 }
 
-Bytes CacheKeeper::room_to_spare() const {
+Bytes CacheKeeper::room_to_spare(const std::string& without_parity_of) const {
   const auto cluster_map = peers_.cluster_map();
   std::vector<Member> takers;
   for (const Member* worker : cluster_map->ring()) takers.push_back(*worker);
-  const auto rooms = peers_.ask<pb::StoreRoom>(takers, pb::StoreAskRoom(), Peers::Wait::unless_silent);
+  pb::StoreAskRoom request;
+  if (!without_parity_of.empty()) request.add_buckets(without_parity_of);
+  const auto rooms = peers_.ask<pb::StoreRoom>(takers, request, Peers::Wait::unless_silent);
+  std::map<std::string, Bytes> in_fragments;
+  if (!without_parity_of.empty()) {
+    const Inventory found = take_inventory(peers_, without_parity_of, {});
+    for (const auto& [name, room] : rooms)
+      in_fragments[name] = found.answered.contains(name) ? room.stored() : 0;
+    for (const auto& [id, health] : found.block_health) {
+      for (const std::string& holder : health.holders()) in_fragments[holder] -= health.block_size();
+    }
+  }
   Bytes least = std::numeric_limits<Bytes>::max();
   for (const Member& worker : takers) {
     const Bytes free = rooms.contains(worker.name) ? rooms.at(worker.name).free() : worker.disk_free;
-    least = std::min(least, free - collector_.kept_free(Portion::spares, worker.disk_total));
+    least = std::min(least, free + std::max<Bytes>(0, in_fragments[worker.name]) -
+                                collector_.kept_free(Portion::spares, worker.disk_total));
   }
   return least;
 }
@@ -182,11 +206,11 @@ Status CacheKeeper::copy_away(const std::vector<Member>& leaving, const std::vec
     // Refusals alone are gone through to their end, or every call would stop at the same place.
     while (now() < deadline || !(has_copied || some_are_silent)) {
       std::vector<const Member*> roomy = that_keep(Portion::spares, size);
-      if (roomy.empty() && !can_be_recomputed(block.id)) roomy = that_keep(Portion::everything, size);
+      if (roomy.empty() && !can_be_recomputed(block.id.bucket)) roomy = that_keep(Portion::everything, size);
       if (roomy.empty() && some_are_silent)
         return error(Code::unavailable, "{} cannot be copied: workers that might take it do not answer",
                      what);
-      if (roomy.empty() && can_be_recomputed(block.id)) return {};
+      if (roomy.empty() && can_be_recomputed(block.id.bucket)) return {};
       if (roomy.empty()) {
         return error(Code::no_space,
                      "no other worker has room for the last copy of {}; free some room, or delete that job",

@@ -20,12 +20,13 @@ class CacheKeeper {
   // Of a matrix or a patch, those that a minority would take, of which the absent workers are a part. None
   // unless there is room.
   std::vector<BlockId> blocks_for_parity(const std::string& bucket, const Inventory& found) const;
-  // Whether a new cache of this size, which has its copies, would keep its parity. It asks the workers.
-  bool has_room_for_parity(Bytes size) const;
+  // Whether a new cache of this size, which has its copies, would keep its parity. Some of that may be in
+  // `bucket` already. It asks the workers.
+  bool has_room_for_parity(Bytes size, const std::string& bucket) const;
   // What every disk must have to spare for repair to give this cache its parity.
   static Bytes room_to_repair(const Inventory& found);
   // The least that a disk can take before it evicts spares, however few workers are live. It asks them.
-  Bytes room_to_spare() const;
+  Bytes room_to_spare(const std::string& without_parity_of = {}) const;
 
   // The blocks of `bucket` that would be lost with the disks of `leaving` and of the draining workers.
   std::vector<Holding> held_only_by(const std::vector<Member>& leaving, const std::string& bucket,

@@ -22,6 +22,8 @@ constexpr Seconds kOfferTimeout{30}, kAskAgainAfter{0.5};
 constexpr Seconds kTimeToArrive{2};
 // Hundreds may share one slow link. A worker that has gone is found out by its silence.
 constexpr Seconds kWriteTimeout{1800};
+constexpr Seconds kLongestAhead{120};
+constexpr Seconds kLeastPutOff{2}, kLongestPutOff{60};
 
 }  // namespace
 
@@ -35,6 +37,7 @@ CopySender::CopySender(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& loc
   services_ = {serve<pb::StoreSendCopies>(rpc, [this](const auto& request) { return take_order(request); }),
                serve<pb::StoreOfferCopy>(rpc, [this](const auto& offer) { return consider(offer); })};
   scope_.spawn([this] { dispatch(); });
+  scope_.spawn([this] { take_up_again(); });
 }
 
 void CopySender::owe(const BlockId& id) {
@@ -42,6 +45,39 @@ void CopySender::owe(const BlockId& id) {
   line_[id.bucket].push_back(id);
   ++news_;
   changed_.notify();
+}
+
+void CopySender::send_ahead() {
+  if (owed_.empty()) return;
+  probe("store.parity_waited_for_copies");
+  const bool hurries = !yields(traffic_class());
+  waiting_to_pass_ += hurries, ++news_;
+  const std::shared_ptr<void> until_it_returns(nullptr, [&](void*) { waiting_to_pass_ -= hurries; });
+  changed_.notify();
+  std::vector<BlockId> ahead(owed_.begin(), owed_.end());
+  changed_.wait_for(kLongestAhead, [&] {
+    while (!ahead.empty() && !owed_.contains(ahead.back())) ahead.pop_back();
+    return ahead.empty();
+  });
+}
+
+// Repair may have made the copy meanwhile, and somewhere else.
+void CopySender::take_up_again() {
+  for (Seconds pause = kLeastPutOff;; pause = std::min(2 * pause, kLongestPutOff)) {
+    if (!owes_any()) pause = kLeastPutOff;
+    changed_.wait([this] { return !put_off_.empty(); });
+    sleep_for(pause);
+    for (const auto& [bucket, blocks] : std::map(put_off_)) {
+      const auto found = capture([&] { return take_inventory(peers_, bucket, {}); });
+      if (!found) continue;
+      for (const BlockId& id : blocks) {
+        const auto health = found->block_health.find(id);
+        if (health == found->block_health.end() || health->second.awaits_second_copy()) owe(id);
+        put_off_[bucket].erase(id);
+      }
+      if (put_off_[bucket].empty()) put_off_.erase(bucket);
+    }
+  }
 }
 
 std::vector<BlockId> CopySender::order(const std::vector<BlockId>& blocks, const Inventory& inventory,
@@ -121,17 +157,18 @@ bool CopySender::is_needed(const BlockId& id) const {
 void CopySender::dispatch() {
   for (;;) {
     while (const auto id = take_next()) {
-      const bool needed = is_needed(*id);
+      const bool needed = is_hurried(*id);
       ++underway_[needed];
       scope_.spawn([this, needed, id = *id] {
         const auto outcome = capture([&] { return needed ? send(id) : send_until_needed(id); });
         if (outcome && outcome.value() == Outcome::now_needed) {
           line_[id.bucket].push_front(id);
         } else if (outcome && outcome.value() == Outcome::later) {
-          changed_.wait_for(kAskAgainAfter, [&, was = is_needed(id)] { return is_needed(id) > was; });
+          changed_.wait_for(kAskAgainAfter, [&, was = is_hurried(id)] { return is_hurried(id) > was; });
           line_[id.bucket].push_back(id);
         } else {
           owed_.erase(id);
+          if (!outcome || outcome.value() == Outcome::not_taken) put_off_[id.bucket].insert(id);
         }
         --underway_[needed], ++news_;
         changed_.notify();
@@ -144,7 +181,7 @@ void CopySender::dispatch() {
 
 std::optional<BlockId> CopySender::take_next() {
   const auto may_set_out = [this](const auto& entry) {
-    const bool needed = is_needed(entry.second.front());
+    const bool needed = is_hurried(entry.second.front());
     return underway_[needed] < (memory_is_short() ? 1 : needed ? kNeededAtOnce : kAtOnce);
   };
   auto bucket = std::find_if(line_.upper_bound(last_bucket_), line_.end(), may_set_out);
@@ -162,7 +199,7 @@ CopySender::Outcome CopySender::send_until_needed(const BlockId& id) {
   const InClass in_class(TrafficClass::upload);
   Outcome outcome = Outcome::now_needed;
   const auto await_need = [&] {
-    changed_.wait([&] { return is_needed(id); });
+    changed_.wait([&] { return is_hurried(id); });
     sleep_for(kTimeToArrive);
     probe("store.second_copy_hurried");
   };
@@ -183,7 +220,8 @@ CopySender::Outcome CopySender::send(const BlockId& id) {
     const auto cluster_map = peers_.cluster_map();
     const auto assignments = plan({id, size, {}, usable, {}, Purpose::copies}, held, *cluster_map);
     // There are two if this worker drains, and then it is repair's business.
-    if (!assignments || assignments->size() != 1) break;
+    if (assignments && assignments->size() != 1) return Outcome::done;
+    if (!assignments) break;
     const Member& worker = *assignments->front().worker;
     const auto outcome = capture([&] { return send_to(worker, id, size); });
     if (outcome && outcome.value() != Outcome::elsewhere) return outcome.value();
@@ -191,8 +229,9 @@ CopySender::Outcome CopySender::send(const BlockId& id) {
     tried.insert(worker.name);
   }
   if (one_lags) return Outcome::later;
-  probe("store.second_copy_given_up");
-  return Outcome::done;
+  if (!local_store_.has_whole_copy(id)) return Outcome::done;
+  probe("store.second_copy_put_off");
+  return Outcome::not_taken;
 }
 
 CopySender::Outcome CopySender::send_to(const Member& worker, const BlockId& id, Bytes size) {
@@ -200,7 +239,8 @@ CopySender::Outcome CopySender::send_to(const Member& worker, const BlockId& id,
   *offer.mutable_block() = to_message(id);
   offer.set_size(size);
   offer.set_needed(!yields(traffic_class()));
-  offer.set_leave_free(offer.needed() ? 0 : block_writer_.promised_room());
+  // Only whoever needs it has claimed its room.
+  offer.set_leave_free(offer.needed() && is_needed(id) ? 0 : block_writer_.promised_room());
   const auto answer = peers_.call_until_lost<pb::StoreCopyAnswer>(worker, offer, kOfferTimeout)->answer();
   if (answer == pb::StoreCopyAnswer::HAS_IT) return Outcome::done;
   if (answer == pb::StoreCopyAnswer::LATER) return probe("store.second_copy_yielded"), Outcome::later;

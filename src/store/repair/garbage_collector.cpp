@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "store/remote/inventory.hpp"
 #include "store/repair/hints.hpp"
 
 namespace farsolve::store {
@@ -34,14 +35,18 @@ Seconds delay(const LocalStore::BucketState& state) {
 
 }  // namespace
 
+bool can_be_recomputed(const std::string& bucket) { return bucket.starts_with(bucket_name("panel", "")); }
+
 GarbageCollector::GarbageCollector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk,
-                                   LocalStore& local_store, AskRetention retention, AnnounceEviction announce)
+                                   LocalStore& local_store, AskRetention retention, AnnounceEviction announce,
+                                   HandOver hand_over)
     : runtime_(runtime),
       peers_(peers),
       disk_(disk),
       local_store_(local_store),
       retention_(std::move(retention)),
       announce_(std::move(announce)),
+      hand_over_(std::move(hand_over)),
       scope_(runtime) {
   listeners_.push_back(listen_for_hints(rpc, [this](const std::string& bucket) {
     if (local_store_.state(bucket)) hinted_.insert(bucket);
@@ -158,16 +163,56 @@ void GarbageCollector::evict(LocalStore::Portion portion, Bytes wanted_free) {
     if (state && can_wait && !is_settled(*state) && verdicts_[bucket].retention == Retention::cache) return;
     if (!state || !is_worth_asking(bucket, *state, portion)) continue;
     if (disk_.space().free >= wanted_free) return;
-    if (ask(bucket, *state, Retention::cache) != Retention::cache) continue;
-    if (const auto may = announce_ ? announce_(bucket, portion) : true; !may || !may.value()) {
+    std::optional<Retention> retention;
+    std::set<BlockId> needed;
+    side_by_side([&] { retention = ask(bucket, *state, Retention::cache); },
+                 [&] {
+                   if (portion == Portion::spares) needed = blocks_without_home(bucket);
+                 });
+    if (retention != Retention::cache) continue;
+    if (!needed.empty()) {
+      probe("store.last_spares_kept");
+      verdicts_[bucket].spares_stay_until = now() + interval(*state);
+    }
+    const Portion lost = portion == Portion::everything && hands_over(bucket) ? Portion::spares : portion;
+    if (const auto may = announce_ ? announce_(bucket, lost) : true; !may || !may.value()) {
       verdicts_[bucket].spares_stay_until = now() + interval(*state);
       continue;
     }
-    if (local_store_.drop(bucket, portion, state->version))
+    if (local_store_.drop(bucket, portion, state->version, needed))
       probe(portion == Portion::spares ? "store.spares_evicted" : "store.bucket_evicted");
     // What the others have may be of no use now.
     if (portion == Portion::everything) ask(bucket, *state);
   }
+}
+
+// A home that is down, or silent, may never come back.
+std::set<BlockId> GarbageCollector::blocks_without_home(const std::string& bucket) {
+  if (can_be_recomputed(bucket)) return {};
+  const Inventory found = take_inventory(peers_, bucket, {});
+  const bool has_heard_all = found.answered.size() == found.cluster_map->workers().size();
+  std::set<BlockId> blocks;
+  local_store_.for_each(bucket, [&](const LocalStore::Key& key, const Label& label) {
+    if (label.home) return;
+    const BlockId id{bucket, key.index, key.digest};
+    const auto health = found.block_health.find(id);
+    const bool is_readable = health != found.block_health.end() && health->second.is_readable();
+    if (is_readable ? !health->second.has_home() : !has_heard_all) blocks.insert(id);
+  });
+  return blocks;
+}
+
+// A patch's record does not count its losses, so the first home copy to be erased would end it everywhere.
+bool GarbageCollector::hands_over(const std::string& bucket) {
+  if (!bucket.starts_with(bucket_name("patch", ""))) return false;
+  if (!blocks_without_home(bucket).empty()) return false;
+  std::vector<Holding> homes;
+  local_store_.for_each(bucket, [&](const LocalStore::Key& key, const Label& label) {
+    if (label.home)
+      homes.push_back(
+          {.id = {bucket, key.index, key.digest}, .holders = {peers_.self().name}, .size = label.size});
+  });
+  return hand_over_(homes);
 }
 
 bool GarbageCollector::is_worth_asking(const std::string& bucket, const LocalStore::BucketState& state,

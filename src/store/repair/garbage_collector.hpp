@@ -10,13 +10,19 @@ using AskRetention = std::function<Result<Retention>(const std::string& bucket, 
 // Comes before any of a cache is erased, so that it can be recorded. Says whether to go on.
 using AnnounceEviction = std::function<Result<bool>(const std::string& bucket, Portion portion)>;
 
+bool can_be_recomputed(const std::string& bucket);
+
+// Returns whether other workers now keep home copies of all those blocks.
+using HandOver = std::function<bool(const std::vector<Holding>& blocks)>;
+
 // Gives this worker's disk space back. Every worker holds some of every bucket, so each asks about a
 // bucket only rarely, and the first to learn of a change tells the others to ask now.
 // Nothing is dropped on a hint or on a remembered answer: only on a fresh one, with no write since.
+// A piece of a cache is a spare only while its block's home copy is seen on a worker that stays.
 class GarbageCollector {
  public:
   GarbageCollector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk, LocalStore& local_store,
-                   AskRetention retention, AnnounceEviction announce);
+                   AskRetention retention, AnnounceEviction announce, HandOver hand_over);
 
   Bytes evictable() const;
   // With less free than this, a disk of that size loses this portion of its caches.
@@ -38,6 +44,9 @@ class GarbageCollector {
   bool is_due(const std::string& bucket);
   void collect();
   void evict(LocalStore::Portion portion, Bytes wanted_free);
+  // Of those of which this disk has a piece that is no home copy.
+  std::set<BlockId> blocks_without_home(const std::string& bucket);
+  bool hands_over(const std::string& bucket);
   bool is_worth_asking(const std::string& bucket, const LocalStore::BucketState& state,
                        LocalStore::Portion portion);
   // Drops the bucket if that is the answer. Returns the answer.
@@ -52,6 +61,7 @@ class GarbageCollector {
   LocalStore& local_store_;
   AskRetention retention_;
   AnnounceEviction announce_;
+  HandOver hand_over_;
   std::map<std::string, Verdict> verdicts_;
   // So that a tick costs what has changed, and not what is stored. Each bucket is in one of the first three.
   const std::shared_ptr<std::set<std::string>> touched_ = local_store_.watch_buckets();

@@ -316,6 +316,19 @@ TEST_F(Matrices, ADeletedJobsPatchStaysUntilItIsOverwritten) {
   });
 }
 
+TEST_F(Matrices, OneFullDiskEvictsNoPatchThatTheOthersHaveRoomFor) {
+  cluster.run([&] {
+    solve("job", 5000);
+    patch("patched", "job", {3});
+    const std::string home = parts().at(0).holders.at(0);
+    fill_for_a_while({home});
+    EXPECT_TRUE(matrix("patched").stored);
+    EXPECT_EQ(parts().size(), 2u);
+    sleep_for(Seconds(1000));
+    EXPECT_TRUE(parts_go());
+  });
+}
+
 TEST_F(Matrices, TheEvictionOfAPatchIsRecordedAndSparesAPinnedRoot) {
   cluster.run([&] {
     solve("job", 5000);

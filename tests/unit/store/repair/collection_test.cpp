@@ -93,6 +93,30 @@ TEST(Collection, EvictsSparesFirstThenTheOldestCacheAndNeverWhatIsKept) {
   });
 }
 
+TEST(Collection, KeepsWhatStandsInForAHomeThatIsAwayAndEvictsItWhenThatIsBack) {
+  for_seeds_with_upkeep(3, [](Cluster& cluster) {
+    cluster.retention = [](const std::string&) { return Retention::cache; };
+    const auto blocks = cluster.fill("matrix", 32, 70'000);
+    const Names away = cluster.inventory("matrix").front().holders;  // it has only fragments left
+    for (const std::string& name : away) cluster.world.node(name).crash(), cluster.member(name).live = false;
+    for (world::Node& node : cluster.world.nodes()) {
+      node.drive().set_capacity(kGiB), node.drive().set_taken_by_others(600 * kMiB);
+      cluster.member(node.name()).disk_total = kGiB;
+    }
+    const Bytes before = cluster.bytes_on_disks();
+    sleep_for(Seconds(100));
+    EXPECT_TRUE(cluster.can_read(blocks));
+    EXPECT_LT(cluster.bytes_on_disks(), before * 3 / 4);
+
+    for (const std::string& name : away) cluster.world.node(name).restart(), cluster.member(name).live = true;
+    sleep_for(Seconds(600));
+    EXPECT_TRUE(cluster.can_read(blocks));
+    EXPECT_LT(cluster.bytes_on_disks(), before / 3);
+    cluster.retention = [](const std::string&) { return Retention::drop; };
+    EXPECT_TRUE(world::eventually([&] { return cluster.bytes_on_disks() == 0; }, Seconds(600)));
+  });
+}
+
 TEST(Collection, AsksNoMoreOftenInALargerCluster) {
   std::vector<Index> asks;
   for (const Index per_site : {4, 32}) {
