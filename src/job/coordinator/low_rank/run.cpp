@@ -172,6 +172,7 @@ EpochRun::Ending Run::factor_on_team() {
   if (rounds_) rounds_->place_shelves(team_size(), team);
   if (!survives(team, worker_group_.lost()))
     throw Failure(error(Code::unavailable, "a worker was lost with tiles that no other has"));
+  count_early_work();
   team_ = std::move(team);
   factors_.emplace(worker_group_.peers(), job_journal_.epoch(), *team_, plan(), *carried_.analysis, history_,
                    accuracy_of(job_journal_.attempt()));
@@ -309,6 +310,7 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   }
   Buffer encoded;
   offload(Lane::step, [&] { encoded = encode_analysis(*carried_.analysis); });
+  count_early_work();
   encoded_analysis_ = encoded;
   if (first_step() == 0) job_journal_.job().mutable_progress()->set_steps(tiling().blocks());
   log_time("Ordering", !carried && origin == 0);
@@ -362,6 +364,7 @@ std::optional<AttemptFailure> Run::compress() {
   compression_.set_paces(spare_laggards());
   sharing_.begin(encoded_analysis_, needed);
   if (auto attempt_failure = compression_.run(tiling(), needed)) return attempt_failure;
+  count_early_work();
   compressed_ = true;
   log_time("Compressing", needed);
   return std::nullopt;

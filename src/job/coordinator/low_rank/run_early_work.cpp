@@ -97,6 +97,7 @@ std::vector<std::function<wire::EarlyWork()>> Run::unsaved_early_work() {
   return saves;
 }
 
+// All the time since the last call goes to the present stage, so each stage calls this as it ends.
 // Waiting for a sender is no work. Nor is waiting for the store.
 void Run::count_early_work() {
   const Seconds elapsed = now() - std::exchange(counted_until_, now());
