@@ -1,6 +1,7 @@
 """Rows that come in order, or from several senders, travel coded too, and are the same job as ever."""
 
 import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -57,6 +58,29 @@ def test_computed_rows_are_solved_from_far_fewer_bytes(tap: Tap, form: str) -> N
     assert_solves(a, x)
     assert len(slabs_in(tap.parts)) == len(tap.parts) and tap.bytes_of_parts < 0.6 * a.nbytes
     assert np.array_equal(tap.client.solve(np.asfortranarray(a), B, id=job_id), x)
+
+
+FAILING_ROWS = """
+import os, signal, sys, numpy as np, farsolve
+a = np.load(sys.argv[1])
+def rows(last, trouble):
+    yield from np.array_split(a[:last], 6)
+    trouble()
+    yield a[last:]
+for last in range(300, len(a), 210):
+    for trouble in (lambda: 1 / 0), (lambda: os.kill(os.getpid(), signal.SIGINT)):
+        try:
+            farsolve.solve(lambda: rows(last, trouble), np.ones(len(a)), coding="coded")
+            sys.exit("the trouble did not arrive")
+        except (ZeroDivisionError, KeyboardInterrupt):
+            pass
+"""
+
+
+def test_rows_that_fail_while_a_strip_is_coded_end_only_the_call(scratch: Path) -> None:
+    np.save(scratch / "A.npy", A)
+    done = subprocess.run([sys.executable, "-c", FAILING_ROWS, scratch / "A.npy"], capture_output=True)
+    assert done.returncode == 0, done.stderr
 
 
 def test_an_iterator_that_turns_out_to_be_noise_goes_raw_with_all_its_rows(tap: Tap) -> None:

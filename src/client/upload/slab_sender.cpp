@@ -18,6 +18,7 @@ constexpr Index kMostRefused = 8;
 }  // namespace
 
 // The slabs on their way. Each strip's go to one worker, so several strips must travel at once.
+// Its threads still run while it is destroyed, so they never reach it through the sender's pointer.
 class SlabSender::Outbox {
  public:
   Outbox(SlabSender& sender, Bytes memory, Effort cheapest, OnDone on_done)
@@ -44,7 +45,19 @@ class SlabSender::Outbox {
                            memory_for_coding(memory_)};
   }
 
-  SendQueue& strips() { return strips_; }
+  void make(const RowSource& lines, Index first_line, Index first_slab, Index end_slab) {
+    while (const auto pass = next_pass(first_slab, end_slab)) sender_.maker_->run(lines, *pass, first_line);
+  }
+
+  void hand_over(Index strip, Buffer rows) {
+    strips_.drain();
+    strips_.add(1, [this, strip, rows] {
+      const Index height = std::ssize(cut_.rows().cluster(strip));
+      make(ViewedRows({rows.as<double>().data(), cut_.dtype(), height, cut_.n(), cut_.n(), 1}),
+           cut_.rows().start(strip), cut_.slab_at(strip, 0), cut_.slab_at(strip + 1, 0));
+    });
+  }
+
   void drain() { strips_.drain(), queue_.drain(); }
   bool has_refused() const {
     return std::ranges::any_of(states_, [](const auto& state) { return state == State::refused; });
@@ -168,13 +181,9 @@ bool SlabSender::is_to_code(Index slab) const {
   return uploader_.needed(part_of(slab)) && (maker_->sum_of(slab) || !uploader_.holds_any(slab));
 }
 
-void SlabSender::make(const RowSource& lines, Index first_line, Index first_slab, Index end_slab) {
-  while (const auto pass = outbox_->next_pass(first_slab, end_slab)) maker_->run(lines, *pass, first_line);
-}
-
 void SlabSender::send(const RowSource& lines) {
   do {
-    make(lines, 0, 0, maker_->cut().slabs());
+    outbox_->make(lines, 0, 0, maker_->cut().slabs());
     outbox_->drain();
   } while (outbox_->has_refused());
   lines.check_unchanged();
@@ -208,15 +217,7 @@ void SlabSender::send(const RowSource& rows, Index first_row, std::span<const In
   rows.check_unchanged();
 }
 
-void SlabSender::hand_over(Index strip, Buffer rows) {
-  outbox_->strips().drain();
-  outbox_->strips().add(1, [this, strip, rows] {
-    const codec::Cut& cut = maker_->cut();
-    const Index height = std::ssize(cut.rows().cluster(strip));
-    make(ViewedRows({rows.as<double>().data(), cut.dtype(), height, cut.n(), cut.n(), 1}),
-         cut.rows().start(strip), cut.slab_at(strip, 0), cut.slab_at(strip + 1, 0));
-  });
-}
+void SlabSender::hand_over(Index strip, Buffer rows) { outbox_->hand_over(strip, std::move(rows)); }
 
 void SlabSender::drain() {
   outbox_->drain();

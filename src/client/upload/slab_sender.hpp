@@ -46,7 +46,6 @@ class SlabSender {
 
   Part part_of(Index slab) const;
   bool is_to_code(Index slab) const;
-  void make(const RowSource& lines, Index first_line, Index first_slab, Index end_slab);
 
   Uploader& uploader_;
   const std::string job_id_;
