@@ -15,9 +15,6 @@ constexpr std::size_t kMostLinks = 100'000;
 constexpr char kMatlabClass[] = "MATLAB_class", kMatlabSparse[] = "MATLAB_sparse",
                kOctave[] = "OCTAVE_NEW_FORMAT";
 
-// On the coordinates along another dataset's side, such as a dimension of netCDF's.
-constexpr char kUsersOfScale[] = "REFERENCE_LIST";
-
 // A link to another file would let a hostile one read whatever the user can.
 Handle open_object(hid_t file, const std::string& path) {
   bool leaves_the_file = false;
@@ -78,12 +75,6 @@ std::optional<std::string> first_attribute(hid_t object) {
   return found;
 }
 
-hobj_ref_t address_of(hid_t object) {
-  hobj_ref_t address = 0;
-  checked(H5Rcreate(&address, object, ".", H5R_OBJECT, -1));
-  return address;
-}
-
 bool is_octaves(hid_t file, const std::filesystem::path& group) {
   return has(open_object(file, group), kOctave);
 }
@@ -122,23 +113,6 @@ Kind kind_of(hid_t file, const std::string& path) {
   if (holds_containers(dataset)) return Kind::unreadable;
   if (octaves_type(file, plainly(path).parent_path()).ends_with("string")) return Kind::scalar_or_text;
   return holds_text(dataset) ? Kind::scalar_or_text : kind_by_size(size_of(dataset));
-}
-
-// For each side of a dataset, the address of the dimension that it lies along, or 0.
-std::vector<hobj_ref_t> dimensions_of(hid_t dataset) {
-  std::vector<hobj_ref_t> dimensions(size_of(dataset).size());
-  if (has(dataset, kUsersOfScale) && !dimensions.empty()) dimensions[0] = address_of(dataset);
-  if (!has(dataset, "DIMENSION_LIST")) return dimensions;
-  const Handle list(H5Aopen(dataset, "DIMENSION_LIST", H5P_DEFAULT)), type(H5Tvlen_create(H5T_STD_REF_OBJ));
-  std::vector<hvl_t> scales(dimensions.size());
-  if (H5Sget_simple_extent_npoints(Handle(H5Aget_space(list))) != std::ssize(scales) ||
-      H5Aread(list, type, scales.data()) < 0)
-    return dimensions;
-  for (std::size_t side = 0; side < scales.size(); ++side) {
-    if (scales[side].len > 0) dimensions[side] = *static_cast<hobj_ref_t*>(scales[side].p);
-    H5free_memory(scales[side].p);
-  }
-  return dimensions;
 }
 
 }  // namespace

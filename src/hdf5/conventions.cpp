@@ -1,7 +1,10 @@
 #include "hdf5/conventions.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+
+#include "hdf5/dataset.hpp"
 
 namespace farsolve::hdf5 {
 namespace {
@@ -32,6 +35,27 @@ std::vector<double> complex_marks_in(hid_t dataset, const std::string& name, con
   parts.clear();
   for (const double mark : numbers_in(dataset, name, key)) parts.insert(parts.end(), {mark, 0, mark, mark});
   return parts;
+}
+
+// As PETSc and TRIQS mark them, or by the name of a dimension, as in netCDF.
+bool has_a_side_for_complex_parts(hid_t dataset, const std::string& name) {
+  const std::vector<Index> size = size_of(dataset);
+  for (const char* key : {"complex", "__complex__", "is_complex", "Complex"}) {
+    if (!has(dataset, key)) continue;
+    const Handle attribute(H5Aopen(dataset, key, H5P_DEFAULT)), type(H5Aget_type(attribute));
+    if (H5Tget_class(type) == H5T_STRING) return std::ranges::count(size, 2) > 0;
+    if (numbers_in(dataset, name, key, 1)[0] != 0) return true;
+  }
+  const std::vector<hobj_ref_t> dimensions = dimensions_of(dataset);
+  for (std::size_t side = 0; side < size.size(); ++side) {
+    if (size[side] != 2 || dimensions[side] == 0) continue;
+    std::array<char, 256> path{};
+    H5Rget_name(dataset, H5R_OBJECT, &dimensions[side], path.data(), path.size());
+    const std::string_view whole(path.data()), last = whole.substr(whole.rfind('/') + 1);
+    constexpr std::string_view kNames[] = {"ri", "re_im", "reim", "ReIm", "real_imag", "cmplx"};
+    if (last.find("complex") != last.npos || std::ranges::count(kNames, last) > 0) return true;
+  }
+  return false;
 }
 
 constexpr double kDefaultFillOfFloats = 0x1.ep122;
@@ -76,6 +100,12 @@ Conventions::Conventions(hid_t dataset, std::string name, hid_t memory_type)
       for (std::size_t k = 0; k < parts.size(); k += 2) missing_pairs_.emplace_back(parts[k], parts[k + 1]);
     }
     return;
+  }
+  if (has_a_side_for_complex_parts(dataset, name_)) {
+    refuse(
+        "has '{}' with the parts of complex numbers side by side; save them as a compound of r and i, as "
+        "h5py does",
+        name_);
   }
   const auto numbers = [&](const char* key, hssize_t count) {
     return numbers_in(dataset, name_, key, count);

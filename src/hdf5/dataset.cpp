@@ -220,6 +220,28 @@ std::vector<Index> size_of(hid_t dataset) {
   return {size.begin(), size.end()};
 }
 
+hobj_ref_t address_of(hid_t object) {
+  hobj_ref_t address = 0;
+  checked(H5Rcreate(&address, object, ".", H5R_OBJECT, -1));
+  return address;
+}
+
+std::vector<hobj_ref_t> dimensions_of(hid_t dataset) {
+  std::vector<hobj_ref_t> dimensions(size_of(dataset).size());
+  if (has(dataset, kUsersOfScale) && !dimensions.empty()) dimensions[0] = address_of(dataset);
+  if (!has(dataset, "DIMENSION_LIST")) return dimensions;
+  const Handle list(H5Aopen(dataset, "DIMENSION_LIST", H5P_DEFAULT)), type(H5Tvlen_create(H5T_STD_REF_OBJ));
+  std::vector<hvl_t> scales(dimensions.size());
+  if (H5Sget_simple_extent_npoints(Handle(H5Aget_space(list))) != std::ssize(scales) ||
+      H5Aread(list, type, scales.data()) < 0)
+    return dimensions;
+  for (std::size_t side = 0; side < scales.size(); ++side) {
+    if (scales[side].len > 0) dimensions[side] = *static_cast<hobj_ref_t*>(scales[side].p);
+    H5free_memory(scales[side].p);
+  }
+  return dimensions;
+}
+
 bool holds_text(hid_t dataset) {
   const Handle type(H5Dget_type(dataset));
   const H5T_class_t kind = H5Tget_class(type);

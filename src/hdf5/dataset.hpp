@@ -8,7 +8,13 @@
 
 namespace farsolve::hdf5 {
 
+// On the coordinates along another dataset's side, such as a dimension of netCDF's.
+inline constexpr char kUsersOfScale[] = "REFERENCE_LIST";
+
 std::vector<Index> size_of(hid_t dataset);
+hobj_ref_t address_of(hid_t object);
+// For each side of a dataset, the address of the dimension that it lies along, or 0.
+std::vector<hobj_ref_t> dimensions_of(hid_t dataset);
 // Or references, or MATLAB's objects: what is no array of numbers. MATLAB stores text as integers.
 bool holds_text(hid_t dataset);
 // Each entry may be an array, whatever the shape: MATLAB's cells, records and the like.

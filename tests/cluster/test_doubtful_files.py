@@ -177,6 +177,25 @@ def test_netcdf_has_gaps_in_complex_and_short_variables_too(loads_in):
     assert loads_in("b.nc:long,order=F").shape == (N, 3)
 
 
+def test_the_parts_of_a_complex_load_are_no_two_cases(loads_in, configured):
+    parts = np.column_stack([B, B[::-1]])
+    with h5py.File("b.h5", "w") as file:
+        for name, marks in (("petsc", {"complex": 1}), ("triqs", {"__complex__": "1"}),
+                            ("flagged", {"is_complex": True}), ("real", {"complex": 0})):
+            file.create_dataset(name, data=parts).attrs.update(marks)
+    with netCDF4.Dataset("b.nc", "w") as file:
+        for side, length in ("dof", N), ("complex", 2), ("case", 2):
+            file.createDimension(side, length)
+        for side in "complex", "case":
+            file.createVariable(f"by_{side}", "f8", ("dof", side))[:] = parts
+    for name in "b.h5:petsc", "b.h5:triqs", "b.h5:flagged", "b.nc:by_complex":
+        assert "parts of complex numbers" in str(loads_in(name)), name
+    for name in "b.h5:real", "b.nc:by_case":
+        assert loads_in(name) == pytest.approx(parts)
+    with h5py.File("b.h5") as file, pytest.raises(farsolve.InvalidInput, match="parts of complex numbers"):
+        farsolve.solve(A, file["petsc"])
+
+
 def saved_as_sparse(flags, count, *numbers):
     def element(kind, data):
         return struct.pack("<II", kind, len(data)) + data + bytes(-len(data) % 8)

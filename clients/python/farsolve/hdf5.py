@@ -17,6 +17,7 @@ from .sources import SLAB_BYTES, File, PathLike, Sliced, Source
 
 NETCDF_MARKS = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "valid_min",
                 "valid_max", "valid_range", "_NCProperties", "_Netcdf4Dimid", "_Netcdf4Coordinates"}
+COMPLEX_MARKS = {"complex", "__complex__", "is_complex", "Complex"}  # on real numbers that are the two parts
 
 
 def is_dataset(given: object) -> bool:
@@ -102,7 +103,8 @@ def _is_octaves(file: Any) -> bool:
 def _is_plain(dataset: Any) -> bool:
     """Numbers, all of which were written to this file."""
     if (dataset.shape is None or dataset.dtype.kind not in "biufc" or dataset.is_virtual or dataset.external
-            or NETCDF_MARKS.intersection([*dataset.attrs, *dataset.file.attrs])):
+            or NETCDF_MARKS.intersection([*dataset.attrs, *dataset.file.attrs])
+            or (dataset.dtype.kind != "c" and COMPLEX_MARKS.intersection(dataset.attrs))):
         return False
     if dataset.file.mode != "r":
         dataset.flush()

@@ -112,8 +112,9 @@ std::optional<CellValue> parse_cell(std::string_view cell, char decimal_mark) {
   if (cell.ends_with('j') || cell.ends_with('i')) {
     cell.remove_suffix(1);
     const std::size_t sign = start_of_second_term(cell);
-    return sign == 0 ? both("0", cell, 1)
-                     : both(cell.substr(0, sign), cell.substr(sign + 1), cell[sign] == '-' ? -1 : 1);
+    if (sign > 0) return both(cell.substr(0, sign), cell.substr(sign + 1), cell[sign] == '-' ? -1 : 1);
+    const auto imaginary = parse_as_shown(trimmed(cell), decimal_mark);
+    return imaginary ? std::optional(CellValue{0, imaginary, !in_brackets}) : std::nullopt;
   }
   if (in_brackets) {
     const std::size_t comma = cell.find(',');

@@ -16,6 +16,7 @@ Quotes split_into_cells(std::string_view record, char delimiter, std::vector<std
 struct CellValue {
   double real = 0;
   std::optional<double> imaginary = {};
+  bool is_imaginary_alone = false;  // as it is written: 2j, and not 0+2j
 };
 
 // A real number, whose digits may be grouped in threes, or a complex one: 1.5-2j, 1.5-2i or (1.5,-2).

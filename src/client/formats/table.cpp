@@ -115,14 +115,14 @@ class Reading {
   void check_no_column_may_be_labels() const {
     const Index first = has_an_index();
     if (columns_ || cols - first == 1) return;
-    if ((first_is_unnamed_ && first == 0) || leading_[first].is_possible() || has_only_labels(first)) {
+    if ((first_is_unnamed_ && first == 0) || leading_[first].is_possible() || is_headed_as_labels(first)) {
       refuse(*file_,
              "has a {0} column that may only number its rows; add columns={1}-{3} to its name to leave that "
              "out, or columns={2}-{3} to keep it",
              first == 0 ? "first" : "second", first + 2, first + 1, cols);
     }
     for (Index k = first + 1; k < cols; ++k) {
-      if (!has_only_labels(k) && !(counts_[k] && rows >= kFewestToTell) && !stands_out_as_numbering(k))
+      if (!is_headed_as_labels(k) && !(counts_[k] && rows >= kFewestToTell) && !stands_out_as_numbering(k))
         continue;
       refuse(*file_,
              "has a column {} that may only number its rows; name those that hold the numbers, as in "
@@ -130,6 +130,29 @@ class Reading {
              k + 1, file_->name(), first + 1, cols);
     }
     check_no_column_may_be_coordinates();
+    if (!heads_complex_parts(line_above_)) return;
+    refuse(
+        *file_,
+        "has columns that are headed as the parts of complex numbers; write each as one, such as 1.5-2j, or "
+        "if they are cases of their own, add columns={}-{} to its name",
+        first + 1, cols);
+  }
+
+  // Rule 3, across the lines: where a cell ends.
+  void check_each_cell_is_one_number(bool delimiter_is_stated) const {
+    if (const std::string& cell = touching_.example(); !cell.empty()) {
+      refuse(*file_,
+             "has {:?}, which may be two numbers that touch; put a space between them, or an E before the "
+             "exponent",
+             cell.substr(0, kMostQuoted));
+    }
+    if (const auto column = split_numbers_.column(); column && !delimiter_is_stated) {
+      refuse(
+          *file_,
+          "has a real number and then an imaginary one in columns {} and {}, which may be one; write it as "
+          "1.5-2j, or if they are two, add delimiter={} to its name",
+          *column + 1, *column + 2, delimiter_.word);
+    }
   }
   bool first_column_counts() const { return rows >= kFewestToTell && counts_[0]; }
 
@@ -264,8 +287,8 @@ class Reading {
           fmt::format("{} whose numbers repeat as a node's do", nodal - loads.begin() + 1 + has_an_index()));
   }
 
-  bool has_only_labels(Index column) const {
-    return column < std::ssize(heads_labels_) && heads_labels_[column] && is_whole_[column];
+  bool is_headed_as_labels(Index column) const {
+    return column < std::ssize(heads_labels_) && heads_labels_[column];
   }
 
   // Labels seldom follow numbers, so that takes more rows, and fractions in another column.
@@ -339,6 +362,12 @@ class Reading {
     first_is_positions_ = are_positions(cells);
     first_row_line_ = line_;
     first_line = fmt::format("{:?} on line {}", line.substr(0, kMostQuoted), line_);
+    // numpy writes its header as a comment. Between spaces, only the first word tells that from a remark.
+    if (std::vector<std::string_view> words; headings_ == 0) {
+      split_into_cells(line_above_, delimiter_.sign, words);
+      if (std::ssize(words) == cols)
+        note_labels(std::span(words).first(delimiter_.sign == ' ' ? std::min<Index>(1, cols) : cols));
+    }
     // R's write.table has no cell above its quoted index.
     if (headings_ == cols - 1 && line.starts_with("\"1\"") && !skipped_.empty() &&
         skipped_.back().text.starts_with('"'))
@@ -362,9 +391,13 @@ class Reading {
     numbers_ += doubtful_heading_.cells > 0;
     headings_ = std::ssize(cells);
     first_is_unnamed_ = !cells.empty() && cells[0].empty();
-    heads_labels_.clear();
-    for (const std::string_view cell : cells) heads_labels_.push_back(is_heading_of_labels(cell));
+    note_labels(cells);
     return true;
+  }
+
+  void note_labels(std::span<const std::string_view> headings) {
+    heads_labels_.clear();
+    for (const std::string_view cell : headings) heads_labels_.push_back(is_heading_of_labels(cell));
   }
 
   void parse(const std::vector<std::string_view>& cells, std::vector<CellValue>& row) {
@@ -375,6 +408,7 @@ class Reading {
       if (!value)
         refuse(*file_, "has {:?} on line {}, which is not a number", cell.substr(0, kMostQuoted), line_);
       row.push_back(*value);
+      touching_.add(cell);
       fractions_ += cell.find(decimal_.sign) != cell.npos;
       is_complex |= value->imaginary.has_value();
       cell.starts_with('(') ? note_pair(cell) : void(has_bare_cell_ = true);
@@ -387,6 +421,7 @@ class Reading {
              line_, due);
     for (std::size_t k = 0; k < leading_.size() && k < row.size(); ++k)
       leading_[k].add(row[k]), nodal_[k].add(row[k]);
+    split_numbers_.add(row, delimiter_.sign == ' ');
     last_ = row[0].real;
     if (rows == 2) second_ = last_;
     if (rows == 1) first_row_ = row, counts_.assign(row.size(), true), is_whole_ = counts_;
@@ -429,6 +464,8 @@ class Reading {
   std::string first_pair_;  // in brackets, with its line
   bool has_ungrouped_pair_ = false, has_sure_pair_ = false, has_whole_part_ = false, has_bare_cell_ = false;
   NumberLengths lengths_;
+  SplitNumbers split_numbers_;
+  TouchingFields touching_;
   bool ends_in_a_number_ = false;
   std::array<Numbering, 16> leading_;
   std::array<NodalValues, 16> nodal_;
@@ -489,6 +526,7 @@ void check_open_sides(const Reading& table, const ArrayName& name, Index columns
   const bool is_open = name.is_list() || (!lines_have_n_cells && !has_due_width);
   if (is_open || (table.first_column_counts() && !(is_matrix && has_due_width)))
     table.check_no_column_may_be_labels();
+  if (is_open) table.check_each_cell_is_one_number(name.delimiter.has_value());
 }
 
 }  // namespace

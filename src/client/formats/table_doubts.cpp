@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <numeric>
 
 namespace farsolve::client {
@@ -133,6 +134,47 @@ bool NodalValues::are_possible() const {
   return runs_ >= kFewestNodes && fewest_ <= kMostUnknowns && std::gcd(step_, run_) > 1;
 }
 
+void SplitNumbers::add(std::span<const CellValue> row, bool is_split_at_spaces) {
+  if (row.empty()) return;
+  is_split_.resize(row.size() - 1, !is_split_at_spaces);
+  for (std::size_t k = 0; k + 1 < row.size(); ++k) {
+    const bool is_split = !row[k].imaginary && row[k + 1].is_imaginary_alone;
+    is_split_[k] = is_split_at_spaces ? is_split_[k] || is_split : is_split_[k] && is_split;
+  }
+}
+
+std::optional<Index> SplitNumbers::column() const {
+  const auto found = std::find(is_split_.begin(), is_split_.end(), true);
+  return found == is_split_.end() ? std::nullopt : std::optional(found - is_split_.begin());
+}
+
+void TouchingFields::add(std::string_view cell) {
+  constexpr std::size_t kExponent = 4, kLongestWholePart = 3, kFewestDecimals = 4;
+  has_letters_ = has_letters_ || cell.find_first_of("eEdD") != cell.npos;
+  if (cell.size() <= kExponent || !is_digit(cell.back())) return;
+  const std::size_t sign = cell.size() - kExponent, mark = cell.find_first_of(".,");
+  if ((cell[sign] != '-' && cell[sign] != '+') || mark > sign || cell.find_first_of("eEdD") != cell.npos)
+    return;
+  const std::size_t whole = std::ranges::count_if(cell.substr(0, mark), is_digit);
+  if (whole <= 1 && sign - mark > kFewestDecimals) return;
+  if (std::string& first = whole > kLongestWholePart ? unlikely_ : possible_; first.empty()) first = cell;
+}
+
+bool heads_complex_parts(std::string_view line) {
+  std::string spaced(line);
+  std::ranges::replace_if(
+      spaced, [](char c) { return std::strchr(",;\t\"{}|", c) != nullptr; }, ' ');
+  const std::vector<std::string> words = words_of(spaced);
+  const auto has = [&](std::initializer_list<std::string_view> any) {
+    return std::ranges::find_first_of(words, any) != words.end();
+  };
+  const auto is_imaginary = [](std::string_view word) { return word.starts_with("imagin"); };
+  return (has({"re", "real", "realteil", "r"}) &&
+          (has({"im", "imag", "img", "i"}) || std::ranges::any_of(words, is_imaginary))) ||
+         (has({"abs", "mag", "magnitude", "amp", "amplitude", "modulus", "betrag"}) &&
+          has({"phase", "arg", "angle", "ang"}));
+}
+
 bool is_heading_of_labels(std::string_view cell) {
   constexpr std::string_view kWords[] = {"node", "nodes", "nodeid", "nodeno", "nid", "dof",   "id",
                                          "ids",  "index", "idx",    "no",     "nr",  "label", "row"};
@@ -142,9 +184,11 @@ bool is_heading_of_labels(std::string_view cell) {
 }
 
 bool is_heading_of_coordinates(std::string_view cell) {
-  constexpr std::string_view kFillers[] = {"node", "nodal",  "point", "center", "centre", "vertex", "grid",
-                                           "cell", "global", "m",     "cm",     "mm",     "km",     "in",
-                                           "ft",   "0",      "1",     "2",      "3"};
+  constexpr std::string_view kFillers[] = {"node", "nodal",   "point",   "center", "centre", "vertex", "grid",
+                                           "cell", "global",  "m",       "cm",     "mm",     "km",     "in",
+                                           "ft",   "0",       "1",       "2",      "3",      "dm",     "um",
+                                           "nm",   "\u00b5m", "\u03bcm", "\xb5m",  "inch",   "inches", "feet",
+                                           "yd",   "meter",   "meters",  "metre",  "metres"};
   return is_made_of(words_of(cell), names_a_place, kFillers);
 }
 

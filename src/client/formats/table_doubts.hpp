@@ -62,6 +62,33 @@ class NodalValues {
   Index run_ = 0, runs_ = 0, fewest_ = std::numeric_limits<Index>::max(), step_ = 0;  // of equal values
 };
 
+// Whether neighbouring cells may be the two parts of one complex number, as in "1250.25  +1525.37i".
+class SplitNumbers {
+ public:
+  // Spaces may stand inside a number, so then one such pair is enough. Otherwise it takes two whole columns.
+  void add(std::span<const CellValue> row, bool is_split_at_spaces);
+  // That of the first real parts, from 0.
+  std::optional<Index> column() const;
+
+ private:
+  std::vector<bool> is_split_;  // for each column but the last
+};
+
+// Whether a cell such as "1250.25-120" may be two fields that touch. Fortran writes an exponent of three
+// digits without its letter, but only after a short whole part, and other numbers then have the letter.
+class TouchingFields {
+ public:
+  void add(std::string_view cell);
+  // Empty if there is none.
+  const std::string& example() const { return !unlikely_.empty() || has_letters_ ? unlikely_ : possible_; }
+
+ private:
+  std::string unlikely_, possible_;  // as one number
+  bool has_letters_ = false;
+};
+
+// Such as "Re,Im", "p_real p_imag" and "magnitude;phase".
+bool heads_complex_parts(std::string_view line);
 // Such as "node", "Node ID" and "dof".
 bool is_heading_of_labels(std::string_view cell);
 // Such as "x", "Z [m]", "xcoord" and "Points:0".

@@ -77,6 +77,43 @@ TEST(Tables, WhatHasTwoMeaningsIsRefusedUntilTheNameTells) {
   EXPECT_EQ(read("1.5 2\n3 4\n", "order=F", Wanted::matrix), "1.5 3; 2 4");
 }
 
+TEST(Tables, AComplexLoadIsNeverTakenForTwoCases) {
+  const std::string spaced =
+      " 1250.25  +15.5i  3.5  -2.5i\n 0.5  -1.25i  4.5  +0.0i\n 7.5  +1.0i  2.5  +3.5i\n";
+  EXPECT_THAT(read(spaced), HasSubstr("columns 1 and 2, which may be one"));
+  EXPECT_EQ(read("1.5 2j\n2.5 3j\n0.5 1j\n", "delimiter=space"), "1.5|0|0|2; 2.5|0|0|3; 0.5|0|0|1");
+  EXPECT_THAT(read("1.5;2.5j\n2.5;3.5j\n0.5;1.5j\n"), HasSubstr("which may be one"));
+  EXPECT_EQ(read("1.5;2.5j\n2.5;3.5\n0.5;1.5j\n"), "1.5|0|0|2.5; 2.5|0|3.5|0; 0.5|0|0|1.5");
+  EXPECT_EQ(read("1.5 0+2j\n2.5 0+3j\n0.5 0+1j\n"), "1.5|0|0|2; 2.5|0|0|3; 0.5|0|0|1");
+  const std::string rows = "\n1.5,2.5\n0.25,3.5\n4.5,1.5\n";
+  for (const char* heading :
+       {"Re,Im", "p_real,p_imag", "Re(f),Im(f)", "# real,imaginary", "ReP,ImP", "Magnitude,Phase [deg]"}) {
+    EXPECT_THAT(read(heading + rows), HasSubstr("parts of complex numbers")) << heading;
+    EXPECT_EQ(read(heading + rows, "columns=1-2"), "1.5 2.5; 0.25 3.5; 4.5 1.5") << heading;
+  }
+  for (const char* heading : {"real estate,impact", "phase 1,phase 2", "dead,wind", "# one row,per node"})
+    EXPECT_EQ(read(heading + rows), "1.5 2.5; 0.25 3.5; 4.5 1.5") << heading;
+}
+
+TEST(Tables, FieldsThatTouchAreNoExponent) {
+  for (const char* text : {"1250.25-120\n3400.50-310\n", "12.5-120\n3.25-200\n",
+                           "1.5E+00 1250.25-120\n2.5E+00 7.5\n3.5E+00 0.5\n"})
+    EXPECT_THAT(read(text), HasSubstr("two numbers that touch")) << text;
+  EXPECT_EQ(read("0.12500-119\n-0.50000-120\n"), "1.25e-120; -5e-121");
+  EXPECT_EQ(read("125.0-120\n250.0E+00\n"), "1.25e-118; 250");
+}
+
+TEST(Tables, AColumnThatIsHeadedAsLabelsOrPlacesIsNoLoadWhateverItHolds) {
+  for (const char* heading :
+       {"dof,load", "# dof,load", "Node ID,load", "x (\u00b5m),load", "z [feet],load"}) {
+    const std::string text = heading + "\n1.1,2.5\n1.2,3.5\n2.1,1.5\n"s;
+    EXPECT_THAT(read(text), HasSubstr("columns=")) << heading;
+    EXPECT_EQ(read(text, "columns=2"), "2.5; 3.5; 1.5") << heading;
+  }
+  EXPECT_THAT(read("# dof load\n1.1 2.5\n1.2 3.5\n2.1 1.5\n"), HasSubstr("columns="));
+  EXPECT_EQ(read("# per node\n1.1 2.5\n1.2 3.5\n2.1 1.5\n"), "1.1 2.5; 1.2 3.5; 2.1 1.5");
+}
+
 TEST(Tables, NoCellIsPassedOver) {
   for (const char* text : {"1.5,2.5\n,3.5\n", "1.5,2.5\n3.5,\n", "1.5\t\n\t2.5\n", "1.5\n(2.5)\n",
                            "1.5\n(1,250.5)\n", "1.5\n2%\n", "1.5\n#N/A\n", "1.5\nTotal\n", "1.5\n2-100\n",
