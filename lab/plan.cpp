@@ -26,14 +26,30 @@ constexpr int kWorkerPorts = 11000, kApiPorts = 12000, kEtcdClientPorts = 13000,
 constexpr int kPortsPerKind = 1000;
 constexpr mode_t kSecret = 0600, kPublic = 0644;
 
-std::string client_toml(const std::vector<NodeConfig>& nodes, const std::string& token,
+std::string host_in(const Address& address) { return split_address(address)->host; }
+
+// A port forward that the admin has noted stays for as long as its worker keeps its host.
+toml::table endpoint_of(const NodeConfig& node, const toml::array* earlier) {
+  for (std::size_t k = 0; earlier && k < earlier->size(); ++k) {
+    const toml::node_view endpoint((*earlier)[k]);
+    if (endpoint["name"] == node.name && endpoint["server_name"] == host_in(node.api_address))
+      return *endpoint.as_table();
+  }
+  return toml::table{{"name", node.name}, {"site", node.site}, {"address", node.api_address}};
+}
+
+// Only what is planned changes. The admin's own keys, such as a proxy, stay.
+std::string client_toml(const fs::path& file, const std::vector<NodeConfig>& nodes, const std::string& token,
                         const FormerPlan& plan) {
+  toml::table document = exists(file) ? toml::parse_file(file.string()) : toml::table();
   toml::array endpoints;
   for (const NodeConfig& node : nodes) {
-    if (node.role != Role::worker) continue;
-    endpoints.push_back(toml::table{{"name", node.name}, {"site", node.site}, {"address", node.api_address}});
+    if (node.role == Role::worker) endpoints.push_back(endpoint_of(node, document["endpoints"].as_array()));
   }
-  toml::table document{{"token", token}, {"endpoints", endpoints}, {kPlanKey, to_table(plan)}};
+  document.erase("ca"), document.erase("absent_workers");
+  document.insert_or_assign("token", token);
+  document.insert_or_assign("endpoints", endpoints);
+  document.insert_or_assign(kPlanKey, to_table(plan));
   if (const std::string& ca = nodes.front().tls.ca; !ca.empty()) document.insert("ca", ca);
   std::ostringstream text;
   text << document << '\n';
@@ -41,9 +57,9 @@ std::string client_toml(const std::vector<NodeConfig>& nodes, const std::string&
 }
 
 // A folder that is written again keeps its token.
-std::string admin_token(const fs::path& folder) {
-  const auto earlier = client::read_login(client_config_file(folder));
-  return earlier && is_token(earlier->token) ? earlier->token : new_token();
+std::string admin_token(const fs::path& file) {
+  const std::string earlier = exists(file) ? client::read_login(file).value().token : "";
+  return is_token(earlier) ? earlier : new_token();
 }
 
 // Whoever starts a cluster through sudo goes on to use it as themselves.
@@ -82,8 +98,6 @@ net::tls::Authority authority_in(const fs::path& folder, bool may_found) {
     throw Failure(error(Code::invalid, "put {} back: it signs new certificates", key.string()));
   return {read_file(certificate), read_file(key)};
 }
-
-std::string host_in(const Address& address) { return split_address(address)->host; }
 
 }  // namespace
 
@@ -159,7 +173,8 @@ void Plan::add_worker(const std::string& site, const std::string& host, const st
 }
 
 void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
-  const std::string token = admin_token(folder);
+  const fs::path client_file = client_config_file(folder);
+  const std::string token = admin_token(client_file);
   for (NodeConfig& node : std::span(nodes_).subspan(written_)) {
     node.voters = voters_;
     node.admin_token_sha256 = to_hex(sha256(token));
@@ -175,7 +190,7 @@ void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
   for (const NodeConfig& node : nodes_)
     plan.nodes.push_back({node.role, node.name, host_of(node), node.data_dir, node.settings});
   std::ranges::copy(absent_, std::back_inserter(plan.nodes));
-  replace_file(client_config_file(folder), client_toml(nodes_, token, plan), kSecret, caller_of_sudo());
+  replace_file(client_file, client_toml(client_file, nodes_, token, plan), kSecret, caller_of_sudo());
 }
 
 void Plan::certify(const fs::path& folder, std::chrono::days life) {

@@ -1,5 +1,6 @@
 """`farsolve init` on a folder that holds a cluster already."""
 
+import re
 import tomllib
 from pathlib import Path
 
@@ -44,6 +45,20 @@ def test_new_hosts_get_workers_and_the_old_nodes_stay_as_they_are(scratch: Path)
     for name in before:
         changing = "endpoints" if name == "client" else "settings"
         assert before[name] | {changing: None} == after[name] | {changing: None}
+
+
+def test_the_admins_way_to_the_cluster_stays(scratch: Path) -> None:
+    init(scratch, ["n1", "n2"]).checked()
+    file = scratch / "plan/client.toml"
+    forwarded = re.sub("""address = ['"]n1:12000['"]""", "address = 'localhost:17001'\nserver_name = 'n1'",
+                       file.read_text())
+    file.write_text(f'proxy = "http://proxy.example:3128"\nmax_upload_mbit = 50\n{forwarded}')
+    init(scratch, ["n1", "n2", "n3"]).checked()
+    after = files(scratch)["client"]
+    assert (after["proxy"], after["max_upload_mbit"]) == ("http://proxy.example:3128", 50)
+    assert [(each["address"], each["server_name"]) for each in after["endpoints"] if "server_name" in each] == [
+        ("localhost:17001", "n1")]
+    assert len(after["endpoints"]) == 7
 
 
 def test_a_setting_that_was_edited_for_one_machine_stays_until_it_is_set_for_all(scratch: Path) -> None:

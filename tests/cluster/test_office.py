@@ -130,6 +130,18 @@ def test_mistakes_in_the_file_are_named(cluster: Cluster, scratch: Path) -> None
         assert refusal.code == BAD_INPUT and line.split()[0] in refusal.stderr, line
 
 
+def test_no_key_of_the_file_is_ignored(cluster: Cluster, scratch: Path) -> None:
+    text, office = cluster.config.read_text(), in_office(cluster, scratch)
+    for line in 'proxy = "http://a:1"', "max_upload_mbit = 5", 'proxi = "http://a:1"', "[office]":
+        places = [text.replace(table, f"{line}\n{table}", 1) for table in ("[[plan.nodes]]", "[[endpoints]]")]
+        for mistaken in *places, f"{text}\n{line}":
+            office.config.write_text(mistaken)
+            refusal = office.run("list")
+            assert refusal.code == BAD_INPUT and line.split()[0].strip("[]") in refusal.stderr, mistaken
+    refusal = in_office(cluster, scratch, "max_upload_mbits = 5").run("list")
+    assert refusal.code == BAD_INPUT and '"max_upload_mbits" on line 1' in refusal.stderr
+
+
 def test_no_upload_is_faster_than_its_cap(cluster: Cluster, scratch: Path) -> None:
     a, b = numbers(500, 500), numbers(500)
     client = farsolve.Client(in_office(cluster, scratch, "max_upload_mbit = 8").config)
@@ -149,7 +161,7 @@ def test_status_gives_the_time_left_and_then_that_the_sender_is_silent(new_clust
         return bool(job.get("senders", {}).get("remaining_s"))
 
     try:
-        job = cluster.watch("slow", has_an_end)
+        job = cluster.watch("slow", lambda job: has_an_end(job) and job["fraction"] > 0.1)  # past the start
     finally:
         sender.kill()
     # Nothing arrives faster than the cap.

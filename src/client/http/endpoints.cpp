@@ -6,16 +6,53 @@
 #include <algorithm>
 #include <cstdlib>
 #include <cstring>
+#include <map>
 
 namespace farsolve::client {
 namespace {
+
+// The keys of each table. `init` notes its plan in the admin's file, and once noted absent workers.
+const std::map<std::string, std::vector<std::string_view>> kKeys = {
+    {"", {"ca", "token", "proxy", "max_upload_mbit", "endpoints", "plan", "absent_workers"}},
+    {"endpoints", {"name", "site", "address", "server_name"}},
+    {"plan", {"counted_founding_workers", "nodes"}},
+    {"plan.nodes", {"role", "name", "host", "data_dir", "settings"}},
+    {"absent_workers", {"name", "host"}}};
+
+// A key that is ignored may be the proxy. TOML gives each key to the last table above it.
+Status check_keys(const toml::node& node, const std::string& path, const std::string& file) {
+  if (const toml::array* tables = node.as_array()) {
+    for (const toml::node& table : *tables) {
+      if (const Status checked = check_keys(table, path, file); !checked) return checked;
+    }
+  }
+  if (!node.is_table() || !kKeys.contains(path)) return {};
+  for (const auto& [key, value] : *node.as_table()) {
+    const auto is_in = [&](const std::string& table) {
+      return std::ranges::count(kKeys.at(table), key.str()) > 0;
+    };
+    if (!is_in(path)) {
+      return error(Code::invalid, "{:?} on line {} of {} {}", key.str(), key.source().begin.line, file,
+                   is_in("") ? "must come before the first [[endpoints]] or other table, at the top"
+                   : is_in("endpoints")
+                       ? "belongs to one of the [[endpoints]]"
+                       : "is unknown; the keys are ca, token, proxy and max_upload_mbit, and in "
+                         "[[endpoints]] name, site, address and server_name");
+    }
+    const std::string inner = path + (path.empty() ? "" : ".") + std::string(key.str());
+    if (const Status checked = check_keys(value, inner, file); !checked) return checked;
+  }
+  return {};
+}
 
 Result<toml::table> parse(const std::filesystem::path& file) {
   // The parser does not say why it cannot open a file.
   if (::access(file.c_str(), R_OK) != 0)
     return error(Code::invalid, "cannot read {}: {}", file.string(), std::strerror(errno));
   try {
-    return toml::table(toml::parse_file(file.string()));
+    toml::table document = toml::parse_file(file.string());
+    if (const Status keys = check_keys(document, "", file.string()); !keys) return keys.error();
+    return document;
   } catch (const toml::parse_error& problem) {
     return error(Code::invalid, "cannot read {}: {}", file.string(), problem.description());
   }
@@ -40,11 +77,6 @@ Result<Office> office_in(const toml::table& document, const std::string& file) {
   const toml::array* const tables = document["endpoints"].as_array();
   for (std::size_t i = 0; tables && i < tables->size(); ++i) {
     const toml::node_view table((*tables)[i]);
-    // TOML puts a key that is appended to the file into its last table, where it would be ignored.
-    for (const char* key : {"proxy", "max_upload_mbit"}) {
-      if (table[key])
-        return error(Code::invalid, "`{}` in {} must come before the first [[endpoints]]", key, file);
-    }
     if (!table["server_name"]) continue;
     const std::string name = table["server_name"].value_or("");
     if (name.empty() || name.starts_with('.') || std::ranges::count(name, ':') == 1)
@@ -52,8 +84,6 @@ Result<Office> office_in(const toml::table& document, const std::string& file) {
                    file);
     office.server_names[table["address"].value_or("")] = name;
   }
-  if (document["server_name"])
-    return error(Code::invalid, "`server_name` in {} belongs to one of the [[endpoints]]", file);
   return office;
 }
 
