@@ -19,6 +19,17 @@ HEAVY = {
     "*/test_queue.py::*": 5,
     "*test_small_jobs_end_beside_a_long_one*": 8,  # a starved worker loses its tiles (journal/3001)
     "*/test_rolling_restart.py::*": 4,
+    # These take a stall of a few seconds for a failure.
+    "*test_a_pause_of_two_seconds_is_no_death*": 6,
+    "*test_two_releases_serve_side_by_side*": 6,
+    "*test_lost_parts_*_never_mixed_with_others*": 5,
+    "*/test_lost_refinement.py::*": 5,
+    "*test_pins_outlast_an_outage*": 5,
+    "*test_slow_distant_and_interrupted_lines*": 5,
+    "*test_right_hand_sides_by_the_ten_thousand*": 5,
+    "*test_a_running_job_is_spared_unless_forced*": 5,
+    "*/test_lines.py::*arrived_of_a_body*": 3,
+    "*/test_lines.py::*records_that_were_cut*": 3,
 }
 # These take their cores like any other, but are not confined to them.
 SEE_EVERY_CORE = [

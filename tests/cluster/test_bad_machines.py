@@ -32,8 +32,11 @@ def test_a_worker_whose_blas_is_wrong_refuses_to_join(new_cluster: NewCluster, e
 def test_a_worker_that_answers_while_it_hangs_is_left_out_and_later_rejoins(
         new_cluster: NewCluster, example: Example, scratch: Path,
         what: str) -> None:
-    cluster = new_cluster(settings={"hang_timeout_s": 1})
+    cluster = new_cluster()
     victim = next(name for name in cluster.workers() if name != cluster.ask("cluster")["coordinator"])
+    config = Path(cluster.node(victim).config)  # on a busy disk, the others' calls take a second too
+    config.write_text(config.read_text().replace("[settings]\n", "[settings]\nhang_timeout_s = 1\n"))
+    assert cluster.node(victim).read_config()["settings"]["hang_timeout_s"] == 1
     switch, system = scratch / "hang", example("random", 1000)
 
     def victim_is_live() -> bool:

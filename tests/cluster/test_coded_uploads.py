@@ -180,10 +180,10 @@ def test_only_the_slabs_that_are_lost_after_the_commit_are_sent_again(new_cluste
             submitted = thread.submit(tap.client.submit, system.a, system.b, id="job", coding="coded",
                                       method="low-rank", timeout=120)
             await_coordinator("job")
-            count, wiped = len(tap.parts), []
-            while holders := holders_of(cluster, starts[0]):  # its second copy may be on its way
-                cluster.wipe(*holders)
-                wiped += holders
+            wait_until(lambda: all(len(holders_of(cluster, start)) > 1 for start in starts.values()),
+                       "the second copies")
+            count, wiped = len(tap.parts), holders_of(cluster, starts[0])
+            cluster.wipe(*wiped)
             kept = {slab for slab in starts if holders_of(cluster, starts[slab])}
         cluster.restart(*wiped)
         assert submitted.result().status().acknowledged
@@ -196,11 +196,19 @@ def test_a_matrix_that_is_gone_with_its_order_is_sent_again_in_any_layout(new_cl
                                                                           scratch: Path) -> None:
     cluster, a = new_cluster(workers=4, settings={"cache_retention_s": 1}), shuffled(ring())
     system, by_columns = system_of(scratch, a), system_of(scratch / "F", np.asfortranarray(a))
-    cluster.ask("factor", system.a, id="job", coding="coded", keep="1s")
-    cut = cluster.request("GET", "/v1/jobs/job/cut")
-    assert cut.status == 200
+    cuts: list[bytes] = []
+
+    def keep_cut(path: str, body: bytes) -> str:
+        if "/cut?" in path and body:
+            cuts.append(body)
+        return path
+
+    with tapping(cluster, scratch) as tap:
+        tap.redirect = keep_cut
+        Running(cluster.program, "factor", system.a, "--id=job", "--coding=coded", "--keep=1s", "--via=tap",
+                config=tap.config).wait().checked()
     cluster.watch("job", lambda job: not job["matrix"]["stored"])
-    wait_until(lambda: not holders_of(cluster, cut.body[:256]), "the cut to be erased", every_s=0.5)
+    wait_until(lambda: not holders_of(cluster, cuts[-1][:256]), "the cut to be erased", every_s=0.5)
     cluster.restart(*cluster.workers())  # which remember it
     cluster.ask("factor", by_columns.a, id="job")
     cluster.ask("solve", system.b, "-o", system.x, matrix_of="job")

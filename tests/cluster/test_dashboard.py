@@ -324,9 +324,10 @@ def test_a_running_job_that_may_be_free_to_move_is_marked(new_cluster: NewCluste
                                                           example: Example) -> None:
     cluster = new_cluster(workers=4)
     sign_in(browser, cluster)
+    holds.hold("job", "refining")
     cluster.submit(example("springs-1e-14", 4000), id="job", panel_width=64)
+    holds.hold_next_attempt("job")
     cluster.watch("job", lambda job: job["warning"])
-    cluster.shape(rtt_ms=400)  # for each of 63 dense steps
     browser.wait_for(".queue tr", "may be free to move")
     browser.click(".queue td.name a")
     browser.wait_for(".job .note.is-warn", "unknowns that move most")

@@ -38,6 +38,14 @@ def holders_of_first_row(cluster: Cluster, system: System, first: int = 0) -> li
             if any(has_it(file) for file in Path(node.data_dir).glob("store/*.segment"))]
 
 
+def both_holders(cluster: Cluster, system: System, first: int = 0) -> list[str]:
+    """A second copy that is still on its way would outlive the fault."""
+    holders = wait_until(lambda: len(names := holders_of_first_row(cluster, system, first)) > 1 and names,
+                         "the second copy")
+    assert len(holders) == 2
+    return holders
+
+
 def await_window(cluster: Cluster, job_id: str) -> Json:
     """Until the job runs, and is not acknowledged yet."""
     job = cluster.watch(job_id, lambda job: job["state"] == "running" and job["step"] > 0)
@@ -51,8 +59,7 @@ def solve_and_acknowledge(cluster: Cluster, system: System, job_id: str) -> Json
 
 
 def wipe_all_copies(cluster: Cluster, system: System) -> None:
-    holders = holders_of_first_row(cluster, system)
-    assert len(holders) in (1, 2)
+    holders = both_holders(cluster, system)
     cluster.wipe(*holders)
     release_all()
     cluster.restart(*holders)
@@ -129,7 +136,7 @@ def test_solve_outlives_the_crash_of_a_holder_and_reports_both_times(new_cluster
     with ThreadPoolExecutor() as thread:
         solved = thread.submit(cluster.solve, system, id="job", **SLOWLY)
         await_window(cluster, "job")
-        cluster.kill(*holders_of_first_row(cluster, system))
+        cluster.kill(*both_holders(cluster, system))
         release_all()
         assert len(solved.result()["attempts"]) == 1
     seconds = cluster.watch("job", lambda job: job["acknowledged"])["seconds"]
@@ -143,7 +150,7 @@ def test_an_answer_outlives_its_sender_and_a_part_and_is_no_acknowledgement(new_
     sender = cluster.start("submit", system.a, system.b, id="job", **SLOWLY)
     coordinator = await_coordinator("job")
     sender.kill()
-    of_each_part = (holders_of_first_row(cluster, system, row) for row in range(0, N, 40))
+    of_each_part = (both_holders(cluster, system, row) for row in range(0, N, 40))
     holders = next(names for names in of_each_part if coordinator not in names)
     cluster.wipe(*holders)
     release_all()
@@ -285,7 +292,7 @@ def test_a_sender_that_has_sent_rows_again_succeeds_though_the_matrix_is_freed(n
     hold("job", HELD_AT)
     commit = cluster.start("commit", "job", system.b, keep="none", **SLOWLY)
     await_window(cluster, "job")
-    holders = holders_of_first_row(cluster, system)
+    holders = both_holders(cluster, system)
     cluster.wipe(*holders)
     cluster.restart(*holders)
     via = next(name for name in cluster.workers() if name not in holders)

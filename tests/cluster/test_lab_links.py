@@ -81,9 +81,13 @@ def test_round_trips_are_spread_over_the_range(sites: Sites) -> None:
 
 def test_only_traffic_between_sites_is_delayed(sites: Sites) -> None:
     sites.cluster.shape(rtt_ms=400)
-    assert 0.4 <= sites.seconds("site1", "site2") < 0.8
-    assert sites.seconds("site1", "site1") < 0.2
-    assert sites.seconds(CLIENT, "site2") < 0.2
+
+    def least_s(source: str, target: str) -> float:
+        return min(sites.seconds(source, target) for _ in range(5))
+
+    assert 0.4 <= least_s("site1", "site2") < 0.8
+    assert least_s("site1", "site1") < 0.2
+    assert least_s(CLIENT, "site2") < 0.2
 
 
 def test_bandwidth_between_sites_is_capped_and_counted(sites: Sites) -> None:

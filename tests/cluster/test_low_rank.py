@@ -236,13 +236,17 @@ def test_a_floating_body_gets_its_verdict_from_the_low_rank_factors(cluster: Clu
 @pytest.mark.wan
 def test_a_suspicion_is_told_at_once_while_fp64_decides(cluster: Cluster, example: Example) -> None:
     system = example("springs-1e-14", LARGE)
-    cluster.submit(system, id="suspect", panel_width=64)  # 63 round trips
+    holds.hold("suspect", "refining")
+    cluster.submit(system, id="suspect", panel_width=64)
     waiting = cluster.start("wait", "suspect")
+    holds.hold_next_attempt("suspect")
     job = cluster.watch("suspect", lambda job: len(job["attempts"]) > 1)
     assert rungs(job) == [("low-rank", "fp32", "ill_conditioned"), ("dense", "fp64", "running")]
     assert re.match("The model may be free to move.*unknowns that move most", job["warning"])
 
-    assert "may be free to move" in waiting.wait().stderr
+    wait_until(lambda: "may be free to move" in waiting.said(), "the warning")
+    holds.release("suspect")
+    assert waiting.wait().code == 1
     job = cluster.watch("suspect", lambda job: job["state"] == "failed")
     assert "rule of 1%" in job["reason"] and "may be free" not in job["warning"]
     cluster.ask("delete", "suspect")

@@ -168,9 +168,13 @@ def test_a_new_cluster_has_the_newest_format_and_shows_every_nodes_release(clust
     await_releases(cluster, names(cluster), number_of(THIS))
     assert cluster.ask("cluster")["active_format"] == 5 == int(number_of(THIS).split(".")[1])
     assert cluster.ask("upgrade", "finish")["active_format"] == 5 and markers(cluster) == {"format-5"}
-    metrics = cluster.request("GET", "/metrics", via=cluster.ask("cluster")["coordinator"]).body.decode()
-    assert "farsolve_active_format 5" in metrics
-    assert metrics.count(f'release="{number_of(THIS)}"') == 1 + len(cluster.voters())
+
+    def shows_them() -> bool:
+        metrics = cluster.request("GET", "/metrics", via=cluster.ask("cluster")["coordinator"]).body.decode()
+        return ("farsolve_active_format 5" in metrics
+                and metrics.count(f'release="{number_of(THIS)}"') == 1 + len(cluster.voters()))
+
+    wait_until(shows_them, "the metrics to show the format and the releases")
 
 
 @pytest.mark.skipif("FARSOLVE_FORMAT_4" not in os.environ, reason="it names no program of e786603f")

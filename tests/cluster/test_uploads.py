@@ -155,8 +155,18 @@ def test_a_small_share_that_was_begun_before_sends_only_what_is_missing(cluster:
 def test_a_pinned_client_that_is_under_way_outwaits_its_stalled_worker(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4)
     client = cluster.start("upload", example="dam", id="rows", n=5000, via="worker2", run=issued("rows"))
-    wait_until(lambda: cluster.request("GET", "/v1/jobs/rows/parts").json.get("matrix"), "the first part")
-    cluster.pause("worker2")
+
+    def has_a_part_while_frozen() -> bool:
+        """The client runs only between the looks, so it cannot end during a slow one."""
+        client.process.send_signal(signal.SIGSTOP)
+        try:
+            if has_a_part := bool(cluster.request("GET", "/v1/jobs/rows/parts").json.get("matrix")):
+                cluster.pause("worker2")
+        finally:
+            client.process.send_signal(signal.SIGCONT)
+        return has_a_part
+
+    wait_until(has_a_part_while_frozen, "the first part")
     assert not client.done
     time.sleep(STALL_S)
     cluster.resume("worker2")

@@ -65,3 +65,10 @@ def await_coordinator(job_id: str, timeout_s: float = 120) -> str:
     """The name of the job's coordinator, once it waits at a point that is not a step."""
     return wait_until(lambda: coordinator_at_hold(job_id), f"job {job_id} to reach its hold",
                       timeout_s, every_s=0.01)
+
+
+def hold_next_attempt(job_id: str) -> None:
+    """Lets a job that is held at `refining` go on, until its next attempt is about to load."""
+    await_coordinator(job_id)
+    hold(job_id, "loading")
+    await_coordinator(job_id)
