@@ -30,7 +30,7 @@ typedef struct {
  * stays valid. */
 int farsolve_model_open(const void* data, size_t size, double parameter, farsolve_model* model);
 
-/* Writes A[rows, cols], row after row. The indices come in any order, and may repeat. */
+/* Writes all of A[rows, cols], row after row. The indices come in any order, and may repeat. */
 void farsolve_model_fill(const farsolve_model* model, const int64_t* rows, int64_t row_count,
                          const int64_t* cols, int64_t col_count, double* out);
 

@@ -77,6 +77,8 @@ std::string describe_crash(Index signal) {
   }
 }
 
+std::string_view or_unwritten(double number) { return std::isnan(number) ? ", or left it unwritten" : ""; }
+
 }  // namespace
 
 Status availability() {
@@ -169,13 +171,13 @@ Status ModelProcess::fill(Indices rows, Indices cols, std::span<double> out, Ind
       for (Index left = 0; left < col_count; left += width) {
         const Index h = std::min(height, row_count - top), w = std::min(width, col_count - left);
         double* to = &out[top * stride + left * numbers];
-        if (copy_rows(ask(kModelFill, rows.subspan(top, h), cols.subspan(left, w)), h, w * numbers, to,
-                      stride))
+        if (copy_rows(ask(kModelFill, h * w * numbers, rows.subspan(top, h), cols.subspan(left, w)), h,
+                      w * numbers, to, stride))
           continue;
         const auto [i, j] = find_not_finite(to, w * numbers, stride);
         fail(kProgramsFault,
-             fmt::format("gave {} for row {}, column {}", name_of_not_finite(to[i * stride + j]),
-                         rows[top + i], cols[left + j / numbers]));
+             fmt::format("gave {} for row {}, column {}{}", name_of_not_finite(to[i * stride + j]),
+                         rows[top + i], cols[left + j / numbers], or_unwritten(to[i * stride + j])));
       }
     }
   });
@@ -202,7 +204,7 @@ Result<std::vector<double>> ModelProcess::points() {
 Result<std::span<const double>> ModelProcess::peek(Indices rows, Indices cols) {
   const std::size_t count = rows.size() * cols.size() * numbers_per_entry(description_.dtype);
   require(count > 0 && count <= kMostNumbers, "the entries fit in the window");
-  return capture([&] { return std::span(ask(kModelFill, rows, cols), count); });
+  return capture([&] { return std::span(ask(kModelFill, count, rows, cols), count); });
 }
 
 void ModelProcess::ask_by_rows(char request, std::string_view name, Indices rows, Index at_once,
@@ -210,21 +212,21 @@ void ModelProcess::ask_by_rows(char request, std::string_view name, Indices rows
   for (Index top = 0; top < std::ssize(rows); top += at_once) {
     const Index height = std::min(at_once, std::ssize(rows) - top), width = out.size() / rows.size();
     double* to = &out[top * width];
-    // Or what it leaves unwritten would be taken from its last answer.
-    std::fill_n(window_->out, height * width, std::numeric_limits<double>::quiet_NaN());
-    if (copy_rows(ask(request, rows.subspan(top, height)), 1, height * width, to, 0)) continue;
+    if (copy_rows(ask(request, height * width, rows.subspan(top, height)), 1, height * width, to, 0))
+      continue;
     const auto [i, j] = find_not_finite(to, width, width);
-    fail(kProgramsFault,
-         fmt::format("gave {} for row {} of {}{}", name_of_not_finite(to[i * width + j]), rows[top + i], name,
-                     std::isnan(to[i * width + j]) ? ", or left it unwritten" : ""));
+    fail(kProgramsFault, fmt::format("gave {} for row {} of {}{}", name_of_not_finite(to[i * width + j]),
+                                     rows[top + i], name, or_unwritten(to[i * width + j])));
   }
 }
 
-const double* ModelProcess::ask(char request, Indices rows, Indices cols) {
+const double* ModelProcess::ask(char request, Index numbers, Indices rows, Indices cols) {
   health_.value();
   require(rows.size() <= kMostIndices && cols.size() <= kMostIndices, "the indices fit in the window");
   window_->row_count = std::ssize(rows), window_->col_count = std::ssize(cols);
   std::ranges::copy(rows, window_->rows), std::ranges::copy(cols, window_->cols);
+  // Or what it leaves unwritten would be taken from its last answer.
+  std::fill_n(window_->out, numbers, std::numeric_limits<double>::quiet_NaN());
   process_->allow(limits_.for_request);
   const auto core = process_->share_core();
   send(request);

@@ -103,7 +103,7 @@ class ModelProcess {
 
   ModelProcess(const ModelFiles& files, double parameter, const Limits& limits);
   void read_description();
-  const double* ask(char request, Indices rows, Indices cols = {});
+  const double* ask(char request, Index numbers, Indices rows, Indices cols = {});
   void ask_by_rows(char request, std::string_view name, Indices rows, Index at_once, std::span<double> out);
   void send(char request);
   void await_answer();
