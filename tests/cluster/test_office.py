@@ -8,7 +8,7 @@ import socketserver
 import threading
 import time
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -34,6 +34,9 @@ class Relay(socketserver.ThreadingTCPServer):
         self.address = f"127.0.0.1:{self.server_address[1]}"
         self.seen: list[bytes] = []
         self.openings: set[bytes] = set()
+        self.refusals: list[bytes] = []
+        self.greeting = b""  # before each reply
+        self.cut_after: Callable[[int], bool] = lambda sent: False  # so many bytes from a client
 
 
 class Tunnel(socketserver.StreamRequestHandler):
@@ -45,7 +48,8 @@ class Tunnel(socketserver.StreamRequestHandler):
         target = head.split()[1].decode() if head.startswith(b"CONNECT ") else ""
         credentials = b"Proxy-Authorization: Basic " + base64.b64encode(self.server.secret) + b"\n"
         status = 407 if credentials not in head else 200 if target in self.server.workers else 403
-        self.wfile.write(b"HTTP/1.0 %d Words\r\n\r\n" % status)
+        self.server.refusals += [head] * (status == 407)
+        self.wfile.write(self.server.greeting + b"HTTP/1.0 %d Words\r\n\r\n" % status)
         return target if status == 200 else ""
 
     def handle(self) -> None:
@@ -56,8 +60,10 @@ class Tunnel(socketserver.StreamRequestHandler):
                     self.relay(worker)
 
     def relay(self, worker: socket.socket) -> None:
-        other = {worker: self.request, self.request: worker}
+        other, sent = {worker: self.request, self.request: worker}, 0
         while piece := (source := select.select(list(other), [], [])[0][0]).recv(1 << 16):
+            if source is self.request and self.server.cut_after(sent := sent + len(piece)):
+                return
             self.server.seen.append(piece)
             other[source].sendall(piece)
 
@@ -115,6 +121,24 @@ def test_a_proxy_and_a_port_forward_carry_a_solve_unless_they_are_set_wrongly(cl
         assert proxy.address in refusal.stderr and "guess" not in refusal.stderr
         refusal = misnamed.wait()
         assert refusal.code == UNAVAILABLE and "mismatch" in refusal.stderr
+
+
+def test_a_refused_password_is_not_sent_again(cluster: Cluster, scratch: Path) -> None:
+    with serving(Relay(cluster, secret=b"ann:word")) as proxy:
+        refusal = in_office(cluster, scratch, f'proxy = "http://ann:old@{proxy.address}"').run("list")
+        assert refusal.code == UNAVAILABLE and "valid user and password" in refusal.stderr
+        assert 1 <= len(proxy.refusals) <= 3  # another goes for each second that the proxy takes
+        proxy.greeting = b"HTTP/1.1 100 Continue\r\n\r\n"
+        in_office(cluster, scratch, f'proxy = "http://ann:word@{proxy.address}"').run("list").checked()
+
+
+def test_a_body_goes_on_from_its_cut_though_its_first_tries_got_nowhere(cluster: Cluster,
+                                                                        scratch: Path) -> None:
+    a, b, fruitless = numbers(500, 500), numbers(500), iter(range(8))
+    with serving(Relay(cluster, secret=b"ann:word")) as proxy:
+        proxy.cut_after = lambda sent: sent > (8000 if sent > 8000 and next(fruitless, -1) >= 0 else 300_000)
+        office = in_office(cluster, scratch, f'proxy = "http://ann:word@{proxy.address}"')
+        assert np.allclose(a @ farsolve.Client(office.config).solve(a, b, timeout=120), b)
 
 
 def test_mistakes_in_the_file_are_named(cluster: Cluster, scratch: Path) -> None:

@@ -35,6 +35,8 @@ constexpr int kProbeAfterS = 10, kProbeEveryS = 2, kMostProbes = 10;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
+constexpr char kWrongLogin[] = "it wants a valid user and password, as in http://USER:PASSWORD@HOST:PORT";
+
 struct Broken {
   std::string why;
 };
@@ -82,6 +84,7 @@ class Connection::State {
   void connect() {
     if (is_open()) return;
     const std::optional<Proxy>& proxy = login_.office.proxy;
+    if (proxy && !proxy->authorization.empty()) await_turn(*proxy->login);
     const Address& next_hop = proxy ? proxy->address : address_;
     const auto colon = next_hop.rfind(':');
     ErrorCode problem;
@@ -119,15 +122,30 @@ class Connection::State {
     request.set(http::field::host, target);
     if (!proxy.authorization.empty()) request.set(http::field::proxy_authorization, proxy.authorization);
     await([&](auto done) { http::async_write(socket_, request, done); });
-    http::response_parser<http::empty_body> reply;
-    reply.skip(true);
-    await([&](auto done) { http::async_read_header(socket_, incoming_, reply, done); });
-    const unsigned status = reply.get().result_int();
-    if (status == unsigned(http::status::proxy_authentication_required))
-      throw Broken{"it wants a valid user and password, as in http://USER:PASSWORD@HOST:PORT"};
+    unsigned status = 100;
+    while (status / 100 == 1) {
+      http::response_parser<http::empty_body> reply;
+      reply.skip(true);
+      await([&](auto done) { http::async_read_header(socket_, incoming_, reply, done); });
+      status = reply.get().result_int();
+    }
+    const bool is_wrong_login = status == unsigned(http::status::proxy_authentication_required);
+    proxy.login->note_reply(is_wrong_login, now());
+    if (is_wrong_login) throw Broken{kWrongLogin};
+    if (status / 100 == 5) line_.note_unanswered(now());  // it has not reached the worker
     if (status / 100 != 2) throw Broken{fmt::format("it refused to connect, with status {}", status)};
     // They would pass for the worker's, without TLS.
     if (incoming_.size() > 0) throw Broken{"it sent bytes of its own"};
+    look();
+    is_tunnelled_ = true;
+  }
+
+  void await_turn(ProxyLogin& login) {
+    while (!login.take_turn(now())) {
+      if (login.was_refused()) throw Broken{kWrongLogin};
+      if (policy_->stop.stop_requested()) throw Broken{"no answer"};
+      std::this_thread::sleep_for(kBetweenLooks);
+    }
   }
 
   // Returns once the cap lets so many more bytes go.
@@ -278,7 +296,9 @@ class Connection::State {
       pacer_->note_sent(traffic_.sent - before.sent, traffic_.sent_again - before.sent_again);
     if (traffic_.acknowledged + traffic_.received <= before.acknowledged + before.received) return false;
     moved_at_ = std::max(moved_at_, now() - traffic_.quiet);
-    line_.note_heard(now() - traffic_.quiet, traffic_.round_trip);
+    // A proxy acknowledges and answers by itself, whatever has become of the line behind it.
+    if (!login_.office.proxy || (is_tunnelled_ && traffic_.received > before.received))
+      line_.note_heard(now() - traffic_.quiet, traffic_.round_trip);
     return true;
   }
 
@@ -323,6 +343,7 @@ class Connection::State {
   net::pacing::Traffic traffic_;  // at the last look
   Bytes counted_ = 0;             // of the acknowledged bytes, towards the line's speed
   Instant moved_at_;
+  bool is_tunnelled_ = false;
 };
 
 Connection::Connection(Address address, Login login, std::shared_ptr<Line> line)

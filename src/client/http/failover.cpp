@@ -281,7 +281,9 @@ Failover::Choice Failover::discover() {
 
 Result<Json> Failover::ask(Worker& worker, const Request& request, Headway& headway) {
   const auto reply = exchange(worker, request, headway);
-  if (reply || headway.fruitless_tries > 2 * kMostFruitlessTries) headway.holder = nullptr;
+  // The next holder gets its own tries.
+  if (reply || headway.fruitless_tries > 2 * kMostFruitlessTries)
+    headway.holder = nullptr, headway.fruitless_tries = 0;
   Result<Json> answer = reply ? decode(reply.value()) : reply.error();
   note(worker, answer || answer.error().code != Code::unavailable);
   return answer;

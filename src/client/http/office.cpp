@@ -11,6 +11,8 @@ namespace {
 constexpr Seconds kSlice{0.01};
 // A thread that wakes late by so much loses nothing.
 constexpr Seconds kSavedUp{0.05};
+// A proxy refuses a password at once, but answers a good one only when it has reached the worker.
+constexpr Seconds kLongestLogin{1}, kAfterRefusal{300};
 
 std::optional<std::string> without_escapes(std::string_view text) {
   std::string plain;
@@ -32,6 +34,17 @@ std::string base64(const std::string& bytes) {
 }
 
 }  // namespace
+
+bool ProxyLogin::take_turn(Instant now) {
+  Instant due = next_turn_at_;
+  return state_ == State::taken ||
+         (due <= now && next_turn_at_.compare_exchange_strong(due, now + kLongestLogin));
+}
+
+void ProxyLogin::note_reply(bool is_refusal, Instant now) {
+  if (is_refusal) next_turn_at_ = now + kAfterRefusal;
+  state_ = is_refusal ? State::refused : State::taken;
+}
 
 Result<Proxy> Proxy::parse(std::string_view url) {
   constexpr std::string_view kScheme = "http://";

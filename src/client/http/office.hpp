@@ -12,6 +12,21 @@
 // What an office's network asks of a client. All of it comes from client.toml.
 namespace farsolve::client {
 
+// A directory locks an account after a few wrong passwords. So until the proxy has taken one, tunnels ask in
+// turn, and one that it has refused is not sent again for minutes. Any number of threads may use it.
+class ProxyLogin {
+ public:
+  bool take_turn(Instant now);
+  bool was_refused() const { return state_ == State::refused; }
+  void note_reply(bool is_refusal, Instant now);
+
+ private:
+  enum class State { untried, taken, refused };
+
+  std::atomic<State> state_ = State::untried;  // no lock, which a fork could leave taken
+  std::atomic<Instant> next_turn_at_ = Instant::min();
+};
+
 // It is asked to CONNECT, so TLS still runs from end to end.
 struct Proxy {
   // Of http://[USER:PASSWORD@]HOST:PORT. No error repeats the text, which may have a password.
@@ -19,6 +34,7 @@ struct Proxy {
 
   Address address;
   std::string authorization = {};  // the header's value, if there is a user
+  std::shared_ptr<ProxyLogin> login = std::make_shared<ProxyLogin>();
 };
 
 // A limit on what all of a client's connections send together. Any number of threads may use it.
