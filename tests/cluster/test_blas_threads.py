@@ -1,10 +1,28 @@
 """A worker uses no more threads than it is given, whichever build of OpenBLAS it finds."""
 
+import os
+import subprocess
 from pathlib import Path
 
 import pytest
 from common import Example, NewCluster
 from test_lapack import run
+
+from farsolve_lab import program
+
+
+def test_the_program_starts_no_thread_of_openblas_and_keeps_its_cores(scratch: Path) -> None:
+    """Each such thread would try for ever to map 128 MiB."""
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "64"}
+    for _ in range(10):
+        subprocess.run(["prlimit", f"--as={330 << 20}", program(), "--version"], env=environment, timeout=60,
+                       check=True)
+    os.mkfifo(config := scratch / "client.toml")  # which opens once the program reads it
+    environment["FARSOLVE_CONFIG"] = str(config)
+    with subprocess.Popen([program(), "list"], env=environment) as client, config.open("w"):
+        cores = os.sched_getaffinity(client.pid)
+        client.kill()
+    assert cores == os.sched_getaffinity(0)
 
 
 def test_every_thread_limits_openmp_before_it_multiplies(new_cluster: NewCluster, example: Example,
