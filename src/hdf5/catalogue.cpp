@@ -27,8 +27,15 @@ Handle open_object(hid_t file, const std::string& path) {
   checked(H5Pset_elink_cb(access, forbid, &leaves_the_file));
   const hid_t object = H5Oopen(file, path.c_str(), access);
   if (leaves_the_file) refuse("has '{}' as a link to another file; name that file itself", path);
-  if (object < 0) refuse("has no dataset '{}'", path);
-  return Handle(object);
+  if (object >= 0) return Handle(object);
+  const Error cause = capture([&] { checked(object); }).error();
+  H5L_info_t link{};
+  if (H5Lget_info(file, path.c_str(), &link, access) < 0 || link.type != H5L_TYPE_HARD)
+    refuse("has no dataset '{}'", path);
+  refuse(
+      "has '{}' damaged, or in a newer form than this HDF5 reads; save it with libver=\"v110\" or h5repack "
+      "--high=2. It {}",
+      path, cause.message);
 }
 
 // SciPy's, Octave's and Julia's are known by a member.
@@ -144,6 +151,7 @@ std::vector<std::string> contents_of(hid_t file) {
   for (const std::string& path : all_links(file)) {
     if (path.starts_with("#refs#") || path.starts_with(sparse)) continue;
     const auto object = capture([&] { return open_object(file, path); });
+    if (object && H5Iget_type(object.value()) == H5I_DATATYPE) continue;  // as netCDF names its compounds
     if (object && is_sparse(object.value())) sparse = path + "/";
     if (!object || H5Iget_type(object.value()) != H5I_GROUP || sparse == path + "/") contents.push_back(path);
   }

@@ -59,7 +59,7 @@ inline bool are_named_as_a_system(const std::string& square, const std::string& 
 // The only one that can be what is sought: "A", "b" beside its A, "b apart" from A, or "any" array.
 inline Result<std::string> only_candidate(const std::vector<std::string>& contents,
                                           const std::vector<Kind>& kinds, std::string_view sought) {
-  if (contents.size() == 1) return contents[0];
+  if (contents.size() == 1 && sought != "b") return contents[0];
   const auto name_of = [&](Kind kind) {
     const auto found = std::ranges::find(kinds, kind);
     return found == kinds.end() ? "" : contents[found - kinds.begin()];

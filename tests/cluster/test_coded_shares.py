@@ -140,6 +140,13 @@ def test_rows_that_come_twice_with_other_numbers_are_refused(cluster: Cluster, f
         run.solve()
 
 
+def test_an_iterator_resumes_an_upload_that_stopped_within_a_strip(cluster: Cluster) -> None:
+    run = Run(cluster)
+    run.upload(A, 0, 900)
+    run.client.upload(iter(A), id=run.id, n=N, rows=slice(0, N), run=run.name, coding="coded", resume=True)
+    assert_solves(A, run.solve())
+
+
 def test_a_gap_is_named_and_a_repeated_sender_sends_only_what_is_missing(tap: Tap) -> None:
     run = Run(tap)
     run.upload(A, 0, 1008)

@@ -162,6 +162,14 @@ def test_a_square_beside_a_vector_is_taken_for_a_only_if_it_is(cluster, loads_in
     assert loads_in("model.npz") == pytest.approx(B) and "several datasets" in str(loads_in("loads.npz"))
 
 
+def test_a_model_that_was_saved_without_its_loads_is_refused(cluster, loads_in):
+    np.savez("model.npz", K=A), scipy.io.savemat("model.mat", {"K": A})
+    for name in "model.npz", "model.mat":
+        assert "no dataset that could be b" in cluster.run("solve", name, name, output="x.npy").stderr
+    cluster.ask("solve", "model.npz", "model.npz:K", output="x.npy")
+    assert np.load("x.npy") == pytest.approx(np.eye(N), abs=1e-9)
+
+
 def test_netcdf_has_gaps_in_complex_and_short_variables_too(loads_in):
     with netCDF4.Dataset("b.nc", "w") as file:
         file.createDimension("i", N), file.createDimension("case", None)

@@ -27,8 +27,8 @@ def test_a_new_cluster_is_measured_once_and_then_learns_from_its_jobs(
 
     cluster.solve(example("random", 2000), precision="fp64")
     looks = [0]
-    wait_until(lambda: looks.append(stored_bytes(cluster)) or looks[-1] == looks[-2] > 0, "the disks to settle",
-               every_s=1)
+    wait_until(lambda: looks.append(stored_bytes(cluster)) or looks[-1] == looks[-2] > 0,
+               "the disks to settle", every_s=1)
     assert 0.7 < first["disk"]["bytes"] / looks[-1] < 1.5
     assert cluster.ask("estimate", 2000)["basis"]["jobs"] == 1
 

@@ -56,8 +56,8 @@ def test_the_admins_way_to_the_cluster_stays(scratch: Path) -> None:
     init(scratch, ["n1", "n2", "n3"]).checked()
     after = files(scratch)["client"]
     assert (after["proxy"], after["max_upload_mbit"]) == ("http://proxy.example:3128", 50)
-    assert [(each["address"], each["server_name"]) for each in after["endpoints"] if "server_name" in each] == [
-        ("localhost:17001", "n1")]
+    forwards = [(each["address"], each["server_name"]) for each in after["endpoints"] if len(each) > 3]
+    assert forwards == [("localhost:17001", "n1")]
     assert len(after["endpoints"]) == 7
 
 

@@ -139,3 +139,9 @@ def test_head_gets_the_head_of_get_and_the_connection_serves_on(cluster: Cluster
             assert (reply.status, reply.read()) == (status, b"") and int(reply.headers["Content-Length"]) > 0
         connection.sock.sendall(b"HEAD /v1/health HTTP/1.1\r\nConnection: close\r\n\r\n")
         assert connection.sock.makefile("rb").read().endswith(b"\r\n\r\n")
+
+
+def test_a_target_may_be_a_whole_url(cluster: Cluster) -> None:
+    with cluster.connect() as connection:
+        connection.sendall(b"GET https://worker:1/v1/health?a=b://c HTTP/1.1\r\nHost: worker\r\n\r\n")
+        assert connection.recv(4096).startswith(b"HTTP/1.1 200")

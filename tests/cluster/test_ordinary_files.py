@@ -1,5 +1,6 @@
 """What ordinary programs write is read, and its near misses are not."""
 
+import fcntl
 import struct
 from pathlib import Path
 
@@ -10,6 +11,7 @@ import numpy as np
 import pytest
 import scipy.io
 import scipy.sparse
+import scipy.sparse.linalg
 from test_doubtful_files import A, B, N, loads_in, saved
 
 __all__ = ["loads_in"]
@@ -44,6 +46,55 @@ def test_mat_files_may_have_loads_in_any_shape_and_type(loads_in, version):
 def test_sparse_loads_of_version_4_never_change_their_load_cases(loads_in, form):
     scipy.io.savemat("b.mat", {"f": scipy.sparse.csr_matrix(A[:, :2]).asformat(form)}, format="4")
     assert is_read_as(got := loads_in("b.mat"), A[:, :2].ravel()), got
+
+
+def test_a_sparse_vector_of_one_dimension_is_a_vector(loads_in):
+    places = np.flatnonzero(WHOLE)
+    common = {"shape": (N,), "data": WHOLE[places], "_is_array": True}
+    np.savez("coo.npz", format=b"coo", coords=places[None], **common)
+    np.savez("csr.npz", format=b"csr", indices=places, indptr=[0, len(places)], **common)
+    for name in "coo.npz", "csr.npz":
+        assert is_read_as(got := loads_in(name), WHOLE) and got.shape == (N,), got
+
+
+def test_a_named_type_is_no_dataset(loads_in):
+    with h5py.File("b.h5", "w") as file:
+        file["pair"] = WAVES.dtype
+        file.create_dataset("f", data=WAVES, dtype=file["pair"])
+    assert is_read_as(got := loads_in("b.h5"), WAVES), got
+
+
+def test_a_dataset_that_the_library_cannot_open_is_not_denied(loads_in):
+    with h5py.File("b.h5", "w") as file:
+        file["f"] = B
+    float64 = b"\x20\x3f\0\x08\0\0\0"  # its description, after the version and the class
+    Path("b.h5").write_bytes(Path("b.h5").read_bytes().replace(b"\x11" + float64, b"\x91" + float64))
+    assert "newer form" in loads_in("b.h5:f")
+
+
+def test_a_pipe_is_refused_as_one(loads_in):
+    assert "a pipe gives its numbers only once" in loads_in("-")
+
+
+def test_a_matrix_needs_no_slices_but_its_entries(configured):
+    class Converting:
+        shape, dtype = A.shape, A.dtype
+
+        def __array__(self, dtype=None):
+            return A
+
+    assert A @ farsolve.solve(Converting(), B) == pytest.approx(B)
+    with pytest.raises(farsolve.InvalidInput, match="needs its entries"):
+        farsolve.solve(scipy.sparse.linalg.aslinearoperator(A), B)
+
+
+def test_a_large_dataset_is_read_though_a_writer_has_locked_its_file(scratch):
+    n = 2100
+    with h5py.File(scratch / "A.h5", "w") as file:
+        file["A"] = 2 * np.eye(n)
+    with open(scratch / "A.h5") as writer, h5py.File(scratch / "A.h5", locking=False) as file:
+        fcntl.flock(writer, fcntl.LOCK_EX)
+        assert farsolve.solve(file["A"], np.ones(n), here=True) == pytest.approx(0.5)
 
 
 def test_a_row_of_matlab_v73_is_a_vector(loads_in):

@@ -120,7 +120,20 @@ def _is_large_and_flat(dataset: Any) -> bool:
         return False
     if file.driver != "sec2" or file.mode != "r":
         return False
-    return os.fstat(file.id.get_vfd_handle()).st_nlink > 0 and ":" not in _path_of(file)
+    has_a_name = os.fstat(file.id.get_vfd_handle()).st_nlink > 0
+    return has_a_name and ":" not in _path_of(file) and not _is_locked(file)
+
+
+def _is_locked(file: Any) -> bool:
+    """A writer locks readers out, unless the file system or HDF5's settings have no locks."""
+    with open(_path_of(file), "rb") as reader:
+        try:
+            fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except OSError as problem:
+            if problem.errno is None:  # an alarm's
+                raise
+            return isinstance(problem, BlockingIOError)
+    return False
 
 
 def _path_of(file: Any) -> str:
@@ -134,17 +147,10 @@ def _lock_again_and_close(descriptor: int) -> None:
 
 
 def _share_lock(file: Any, open_files: ExitStack) -> None:
-    """A writer locks readers out, unless the file system or HDF5's settings have no locks."""
-    with open(_path_of(file), "rb") as reader:
-        try:
-            fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        except BlockingIOError:
-            descriptor = os.dup(file.id.get_vfd_handle())
-            open_files.callback(_lock_again_and_close, descriptor)
-            fcntl.flock(descriptor, fcntl.LOCK_SH)
-        except OSError as problem:
-            if problem.errno is None:  # an alarm's
-                raise
+    if _is_locked(file):
+        descriptor = os.dup(file.id.get_vfd_handle())
+        open_files.callback(_lock_again_and_close, descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
 
 
 def _on_disk(file: Any, open_files: ExitStack) -> str:

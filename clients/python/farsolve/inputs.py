@@ -31,7 +31,8 @@ def _open(given: Any, name: str, open_files: ExitStack) -> Source:
     if hasattr(given, "iloc"):  # pandas may take the bounds of a slice for labels
         given = as_array(given, name)
     # Arrays of zarr, dask and the like, which may not fit in memory.
-    if isinstance(getattr(given, "dtype", None), np.dtype) and not isinstance(given, np.ndarray | np.generic):
+    has_slices = isinstance(getattr(given, "dtype", None), np.dtype) and hasattr(given, "__getitem__")
+    if has_slices and not isinstance(given, np.ndarray | np.generic):
         return Sliced(given, name)
     array = as_array(given, name)
     return InMemory(np.atleast_2d(array) if name == "A" else np.atleast_1d(array), name)
@@ -93,7 +94,9 @@ def open_matrix(given: Matrix, open_files: ExitStack, share: tuple[int, int] | N
         if n != given.n:
             raise InvalidInput(f"n is {n}, and these Blocks have n = {given.n}")
         return Computed(given, range(first_row, first_row + rows))
-    if callable(given):
+    if hasattr(given, "matvec") and not hasattr(given, "__array__"):
+        raise InvalidInput("A is a linear operator, and farsolve needs its entries; give an array, or Blocks")
+    if callable(given) and not hasattr(given, "__array__"):
         make = given
         return Yielded(lambda: map(_as_block, make()), share)
     if isinstance(given, Iterator):

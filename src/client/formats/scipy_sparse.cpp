@@ -18,7 +18,7 @@ void check(const InputFile& file, bool holds) {
 }
 
 std::vector<double> numbers_in(const InputFile& file, const RowSource& list) {
-  check(file, list.cols() == 1 && list.rows() <= kMostSparseEntries + 1);
+  check(file, std::min(list.rows(), list.cols()) <= 1 && list.rows() * list.cols() <= kMostSparseEntries + 1);
   std::vector<double> numbers(list.rows() * list.numbers_per_row());
   list.read(0, numbers);
   return numbers;
@@ -56,7 +56,9 @@ std::unique_ptr<RowSource> open_scipy_sparse(const InputFile& file, const ArrayN
   if (!by_rows && !by_columns && !format.ends_with("coo"))
     refuse(file, "is a sparse matrix of SciPy's in a rare format; save its tocsc()");
 
-  const std::vector<Index> shape = indices("shape", kMostSparseEntries + 1);
+  std::vector<Index> shape = indices("shape", kMostSparseEntries + 1);
+  const bool is_vector = shape.size() == 1;
+  if (is_vector) shape.push_back(1);
   check(file, shape.size() == 2 && shape[0] * shape[1] > 0 && shape[0] * shape[1] <= kMostSparseEntries);
   const auto stored = member("data");
   if (const auto header = parse_npy_header(start_of(*stored));
@@ -64,7 +66,7 @@ std::unique_ptr<RowSource> open_scipy_sparse(const InputFile& file, const ArrayN
     if (by_rows || by_columns) indices("indptr", 1);
     return std::make_unique<SparseRows>(shape[0], shape[1],
                                         value_for(file, Encoding::named(header->dtype)).dtype,
-                                        std::vector<SparseRows::Entry>(), 0);
+                                        std::vector<SparseRows::Entry>(), 0, is_vector);
   }
   const auto data = open_npy(stored);
   const std::vector<double> values = numbers_in(file, *data);
@@ -73,13 +75,16 @@ std::unique_ptr<RowSource> open_scipy_sparse(const InputFile& file, const ArrayN
     return is_compressed ? lines_of_entries(file, indices("indptr", count + 1), lines)
                          : indices(by_rows || by_columns ? "indices" : dataset, lines);
   };
-  const std::vector<Index> rows = side(by_rows, "row", shape[0]), cols = side(by_columns, "col", shape[1]);
+  // A vector is compressed as one line.
+  const std::vector<Index> rows =
+                               is_vector ? side(false, "coords", shape[0]) : side(by_rows, "row", shape[0]),
+                           cols = is_vector ? std::vector<Index>(count) : side(by_columns, "col", shape[1]);
   check(file, std::ssize(rows) == count && std::ssize(cols) == count);
   std::vector<SparseRows::Entry> entries;
   for (Index k = 0; k < count; ++k)
     entries.push_back({rows[k], cols[k], {values[k * width], width == 2 ? values[2 * k + 1] : 0}});
-  return std::make_unique<SparseRows>(shape[0], shape[1], data->dtype(), std::move(entries),
-                                      data->rounding());
+  return std::make_unique<SparseRows>(shape[0], shape[1], data->dtype(), std::move(entries), data->rounding(),
+                                      is_vector);
 }
 
 }  // namespace farsolve::client

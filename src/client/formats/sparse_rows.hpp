@@ -16,8 +16,14 @@ class SparseRows final : public RowSource {
     std::array<double, 2> value;
   };
 
-  SparseRows(Index rows, Index cols, Dtype dtype, std::vector<Entry> entries, double rounding = 0)
-      : rows_(rows), cols_(cols), dtype_(dtype), rounding_(rounding), entries_(std::move(entries)) {
+  SparseRows(Index rows, Index cols, Dtype dtype, std::vector<Entry> entries, double rounding = 0,
+             bool is_vector = false)
+      : rows_(rows),
+        cols_(cols),
+        dtype_(dtype),
+        rounding_(rounding),
+        is_vector_(is_vector),
+        entries_(std::move(entries)) {
     std::ranges::stable_sort(entries_, {}, &Entry::row);
   }
 
@@ -25,6 +31,7 @@ class SparseRows final : public RowSource {
   Index cols() const override { return cols_; }
   Dtype dtype() const override { return dtype_; }
   double rounding() const override { return rounding_; }
+  bool is_vector() const override { return is_vector_; }
   bool has_cheap_rows() const override { return true; }
   void read(Index first_row, std::span<double> out) const override {
     std::ranges::fill(out, 0);
@@ -40,6 +47,7 @@ class SparseRows final : public RowSource {
   const Index rows_, cols_;
   const Dtype dtype_;
   const double rounding_;
+  const bool is_vector_;
   std::vector<Entry> entries_;
 };
 

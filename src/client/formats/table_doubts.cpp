@@ -29,13 +29,14 @@ bool is_a_number_of_its_own(std::string_view cell) {
 }
 
 // In small letters. "nodePosX_1" has node, pos, x and 1.
-std::vector<std::string> words_of(std::string_view heading) {
+std::vector<std::string> words_of(std::string_view heading, bool capitals_divide = true) {
   const auto is_between = [](char c) { return std::string_view(" _.:#-/()[]").find(c) != std::string::npos; };
   const auto is_capital = [](char c) { return 'A' <= c && c <= 'Z'; };
   std::vector<std::string> words;
   for (char before = ' '; const char c : heading) {
     if (!is_between(c)) {
-      if (is_between(before) || is_digit(c) != is_digit(before) || (is_capital(c) && before >= 'a'))
+      if (is_between(before) || is_digit(c) != is_digit(before) ||
+          (capitals_divide && is_capital(c) && before >= 'a'))
         words.emplace_back();
       words.back() += is_capital(c) ? char(c - 'A' + 'a') : c;
     }
@@ -44,14 +45,17 @@ std::vector<std::string> words_of(std::string_view heading) {
   return words;
 }
 
-// Whether it has one that is telling, and no others but `fillers`.
+// Whether it has a word that is telling, and no others but `fillers`. A capital may begin no word, as in
+// "DoF".
 template <class Test>
-bool is_made_of(const std::vector<std::string>& heading, const Test& is_telling,
-                std::span<const std::string_view> fillers) {
+bool is_made_of(std::string_view heading, const Test& is_telling, std::span<const std::string_view> fillers) {
   const auto is_other = [&](std::string_view word) {
     return !is_telling(word) && std::ranges::count(fillers, word) == 0;
   };
-  return std::ranges::any_of(heading, is_telling) && std::ranges::none_of(heading, is_other);
+  const auto holds = [&](const std::vector<std::string>& words) {
+    return std::ranges::any_of(words, is_telling) && std::ranges::none_of(words, is_other);
+  };
+  return holds(words_of(heading)) || holds(words_of(heading, /*capitals_divide=*/false));
 }
 
 bool is_axis(char c) { return c == 'x' || c == 'y' || c == 'z'; }
@@ -180,7 +184,7 @@ bool is_heading_of_labels(std::string_view cell) {
                                          "ids",  "index", "idx",    "no",     "nr",  "label", "row"};
   constexpr std::string_view kFillers[] = {"number", "num", "point", "grid", "element", "vertex", "global"};
   const auto is_telling = [&](std::string_view word) { return std::ranges::count(kWords, word) > 0; };
-  return is_made_of(words_of(cell), is_telling, kFillers);
+  return is_made_of(cell, is_telling, kFillers);
 }
 
 bool is_heading_of_coordinates(std::string_view cell) {
@@ -189,7 +193,7 @@ bool is_heading_of_coordinates(std::string_view cell) {
                                            "ft",   "0",       "1",       "2",      "3",      "dm",     "um",
                                            "nm",   "\u00b5m", "\u03bcm", "\xb5m",  "inch",   "inches", "feet",
                                            "yd",   "meter",   "meters",  "metre",  "metres"};
-  return is_made_of(words_of(cell), names_a_place, kFillers);
+  return is_made_of(cell, names_a_place, kFillers);
 }
 
 bool are_numbered_cases(std::span<const std::string_view> headings) {

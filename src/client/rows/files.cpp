@@ -71,12 +71,16 @@ bool write_fully(int descriptor, Bytes offset, std::string_view bytes) {
 
 InputFile::InputFile(std::filesystem::path path)
     : path_(std::move(path)), descriptor_(::open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {
+  constexpr std::string_view kOfPipes =
+      "a pipe gives its numbers only once; save them to a file, or send A's rows with `farsolve upload`";
   if (descriptor_ < 0)
-    throw Failure(error(Code::invalid, "cannot read {}: {}", name(), std::strerror(errno)));
+    throw Failure(
+        error(Code::invalid, "cannot read {}: {}", name(), path_ == "-" ? kOfPipes : std::strerror(errno)));
   struct stat status = {};
   if (::fstat(descriptor_, &status) != 0 || !S_ISREG(status.st_mode)) {
     ::close(descriptor_);
-    throw Failure(error(Code::invalid, "cannot read {}: it is not a regular file", name()));
+    throw Failure(error(Code::invalid, "cannot read {}: it is not a regular file{}{}", name(),
+                        S_ISFIFO(status.st_mode) ? ", and " : "", S_ISFIFO(status.st_mode) ? kOfPipes : ""));
   }
   size_ = status.st_size;
   stamp_ = stamp_of(status);

@@ -169,10 +169,16 @@ class RowSender {
     const std::shared_ptr<void> on_exit(nullptr, [this](void*) { strips_->slabs().end(); });
     if (!strips_->may_take(std::ssize(strips))) return uploader_.send(parts_, memory);
 
-    const Index head =
-        std::ranges::count_if(parts_, [&](const Part& part) { return strip_of(part) < strips[0]; });
-    uploader_.send(std::span(parts_).first(head), memory);
-    for (const Part& part : std::span(parts_).first(head)) done += part.size();
+    // All goes in the order of the rows, since an iterator cannot turn back.
+    Index sent = 0;
+    const auto send_parts_before = [&](Index strip) {
+      const Index end =
+          std::ranges::count_if(parts_, [&](const Part& part) { return strip_of(part) < strip; });
+      const std::span due = std::span(parts_).first(end).subspan(std::exchange(sent, end));
+      if (!due.empty()) uploader_.send(due, memory, nullptr, done);
+      for (const Part& part : due) done += part.size();
+    };
+    send_parts_before(strips[0]);
     const auto read_first = [&] {
       const Buffer numbers = read_strip(rows_, upload_.first_row, strips[0]);
       rows_.put_back(rows_of_strip(uploader_.cut(), strips[0]).first - upload_.first_row, numbers);
@@ -183,9 +189,14 @@ class RowSender {
                         always_asks())) {
       set_aside([&](const Part& part) { return std::ranges::binary_search(strips, strip_of(part)); });
       if (upload_.resumes) total -= drop_stored(strips);
-      if (!strips.empty()) strips_->slabs().send(rows_, upload_.first_row, strips);
+      for (auto first = strips.begin(); first != strips.end();) {
+        send_parts_before(*first);
+        const auto end = sent < std::ssize(parts_) ? std::ranges::upper_bound(strips, strip_of(parts_[sent]))
+                                                   : strips.end();
+        strips_->slabs().send(rows_, upload_.first_row, std::span(std::exchange(first, end), end));
+      }
     }
-    uploader_.send(std::span(parts_).subspan(head), memory, nullptr, done);
+    uploader_.send(std::span(parts_).subspan(sent), memory, nullptr, done);
   }
 
   // Until the next try.

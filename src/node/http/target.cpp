@@ -31,6 +31,9 @@ std::string unescape(std::string_view text) {
 }  // namespace
 
 void parse_target(std::string_view target, HttpRequest& request) {
+  // RFC 9112 lets it be a whole URL.
+  if (const std::size_t scheme = target.find("://"); !target.starts_with('/') && scheme != target.npos)
+    target.remove_prefix(std::min(target.size(), target.find_first_of("/?", scheme + 3)));
   const auto halves = split(target, '?');
   const auto segments = split(halves.front(), '/');
   if (segments.size() > kMaxSegments) throw Failure(error(Code::invalid, "the URL has too many segments"));

@@ -104,8 +104,8 @@ TEST(Tables, FieldsThatTouchAreNoExponent) {
 }
 
 TEST(Tables, AColumnThatIsHeadedAsLabelsOrPlacesIsNoLoadWhateverItHolds) {
-  for (const char* heading :
-       {"dof,load", "# dof,load", "Node ID,load", "x (\u00b5m),load", "z [feet],load"}) {
+  for (const char* heading : {"dof,load", "DoF,load", "Global DoF,load", "# dof,load", "Node ID,load",
+                              "x (\u00b5m),load", "z [feet],load"}) {
     const std::string text = heading + "\n1.1,2.5\n1.2,3.5\n2.1,1.5\n"s;
     EXPECT_THAT(read(text), HasSubstr("columns=")) << heading;
     EXPECT_EQ(read(text, "columns=2"), "2.5; 3.5; 1.5") << heading;
