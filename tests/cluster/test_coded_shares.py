@@ -1,6 +1,7 @@
 """Rows that come in order, or from several senders, travel coded too, and are the same job as ever."""
 
 import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -59,6 +60,29 @@ def test_computed_rows_are_solved_from_far_fewer_bytes(tap: Tap, form: str) -> N
     assert np.array_equal(tap.client.solve(np.asfortranarray(a), B, id=job_id), x)
 
 
+FAILING_ROWS = """
+import os, signal, sys, numpy as np, farsolve
+a = np.load(sys.argv[1])
+def rows(last, trouble):
+    yield from np.array_split(a[:last], 6)
+    trouble()
+    yield a[last:]
+for last in range(300, len(a), 210):
+    for trouble in (lambda: 1 / 0), (lambda: os.kill(os.getpid(), signal.SIGINT)):
+        try:
+            farsolve.solve(lambda: rows(last, trouble), np.ones(len(a)), coding="coded")
+            sys.exit("the trouble did not arrive")
+        except (ZeroDivisionError, KeyboardInterrupt):
+            pass
+"""
+
+
+def test_rows_that_fail_while_a_strip_is_coded_end_only_the_call(scratch: Path) -> None:
+    np.save(scratch / "A.npy", A)
+    done = subprocess.run([sys.executable, "-c", FAILING_ROWS, scratch / "A.npy"], capture_output=True)
+    assert done.returncode == 0, done.stderr
+
+
 def test_an_iterator_that_turns_out_to_be_noise_goes_raw_with_all_its_rows(tap: Tap) -> None:
     n, random = 11_600, np.random.default_rng(1)
     first = random.standard_normal((600, n))
@@ -114,6 +138,13 @@ def test_rows_that_come_twice_with_other_numbers_are_refused(cluster: Cluster, f
     run.upload(changed, first, end, coding)
     with pytest.raises(farsolve.IdTaken, match="different numbers"):
         run.solve()
+
+
+def test_an_iterator_resumes_an_upload_that_stopped_within_a_strip(cluster: Cluster) -> None:
+    run = Run(cluster)
+    run.upload(A, 0, 900)
+    run.client.upload(iter(A), id=run.id, n=N, rows=slice(0, N), run=run.name, coding="coded", resume=True)
+    assert_solves(A, run.solve())
 
 
 def test_a_gap_is_named_and_a_repeated_sender_sends_only_what_is_missing(tap: Tap) -> None:

@@ -17,6 +17,7 @@ from .sources import SLAB_BYTES, File, PathLike, Sliced, Source
 
 NETCDF_MARKS = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "valid_min",
                 "valid_max", "valid_range", "_NCProperties", "_Netcdf4Dimid", "_Netcdf4Coordinates"}
+COMPLEX_MARKS = {"complex", "__complex__", "is_complex", "Complex"}  # on real numbers that are the two parts
 
 
 def is_dataset(given: object) -> bool:
@@ -102,7 +103,8 @@ def _is_octaves(file: Any) -> bool:
 def _is_plain(dataset: Any) -> bool:
     """Numbers, all of which were written to this file."""
     if (dataset.shape is None or dataset.dtype.kind not in "biufc" or dataset.is_virtual or dataset.external
-            or NETCDF_MARKS.intersection([*dataset.attrs, *dataset.file.attrs])):
+            or NETCDF_MARKS.intersection([*dataset.attrs, *dataset.file.attrs])
+            or (dataset.dtype.kind != "c" and COMPLEX_MARKS.intersection(dataset.attrs))):
         return False
     if dataset.file.mode != "r":
         dataset.flush()
@@ -118,7 +120,20 @@ def _is_large_and_flat(dataset: Any) -> bool:
         return False
     if file.driver != "sec2" or file.mode != "r":
         return False
-    return os.fstat(file.id.get_vfd_handle()).st_nlink > 0 and ":" not in _path_of(file)
+    has_a_name = os.fstat(file.id.get_vfd_handle()).st_nlink > 0
+    return has_a_name and ":" not in _path_of(file) and not _is_locked(file)
+
+
+def _is_locked(file: Any) -> bool:
+    """A writer locks readers out, unless the file system or HDF5's settings have no locks."""
+    with open(_path_of(file), "rb") as reader:
+        try:
+            fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except OSError as problem:
+            if problem.errno is None:  # an alarm's
+                raise
+            return isinstance(problem, BlockingIOError)
+    return False
 
 
 def _path_of(file: Any) -> str:
@@ -132,17 +147,10 @@ def _lock_again_and_close(descriptor: int) -> None:
 
 
 def _share_lock(file: Any, open_files: ExitStack) -> None:
-    """A writer locks readers out, unless the file system or HDF5's settings have no locks."""
-    with open(_path_of(file), "rb") as reader:
-        try:
-            fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        except BlockingIOError:
-            descriptor = os.dup(file.id.get_vfd_handle())
-            open_files.callback(_lock_again_and_close, descriptor)
-            fcntl.flock(descriptor, fcntl.LOCK_SH)
-        except OSError as problem:
-            if problem.errno is None:  # an alarm's
-                raise
+    if _is_locked(file):
+        descriptor = os.dup(file.id.get_vfd_handle())
+        open_files.callback(_lock_again_and_close, descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
 
 
 def _on_disk(file: Any, open_files: ExitStack) -> str:
