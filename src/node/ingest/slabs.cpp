@@ -4,6 +4,7 @@
 // apart, the commit says which it means, and the others are its strays.
 
 #include "control/jobs/matrix_use.hpp"
+#include "control/jobs/provisional.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
@@ -32,6 +33,13 @@ void check_count_of_slabs(const codec::Cut& cut) {
                       cut.slabs(), cut.n(), most));
 }
 
+// It lies among the raw parts, and only its size tells it from them.
+void check_is_no_part(const pb::Coding& coding, const MatrixParts& parts) {
+  const Index index = matrix::count_slabs(coding);
+  if (index >= parts.count() || parts.size(index) != coding.cut_size()) return;
+  throw Failure(error(Code::invalid, "the cut has the size of part {}; change the length of its key", index));
+}
+
 // Whoever knows the cut can forge a slab's Sum. So only its owner may make good what a matrix has lost. The
 // cut also names the job that brought it, and users do not learn each other's ids.
 bool has_own_matrix(const pb::Job& job) {
@@ -41,6 +49,17 @@ bool has_own_matrix(const pb::Job& job) {
 void check_has_own_matrix(const pb::Job& job) {
   if (has_own_matrix(job)) return;
   throw Failure(error(Code::conflict, "job {} has another user's matrix, and takes no slabs", job.id()));
+}
+
+// Then storing it would only take room that nobody is charged for.
+bool is_saved_in_another_form(store::Store& store, const store::BlockId& slab) {
+  const std::vector<store::BlockId> others = store.other_forms_of(slab);
+  const auto has_one = [&](const std::vector<store::Holding>& holdings) {
+    return std::ranges::any_of(holdings, [&](const store::Holding& holding) {
+      return holding.protected_fully && std::ranges::count(others, holding.id) > 0;
+    });
+  };
+  return !others.empty() && has_one(store.glimpse(slab.bucket).holdings);
 }
 
 std::vector<Index> homes_of_strips(const Directory& directory, const std::string& bucket,
@@ -77,6 +96,7 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
     if (digests_.digest_of(bytes) != digest)
       throw Failure(error(Code::corrupt, "the cut does not have the digest given; send it again"));
     Admitted to = admit(of.job_id, of.run, parts.n, parts.dtype, of.asked_at, of.may_leave);
+    to = {recall(to.job, of.run), to.upload.number};
     check_has_own_matrix(to.job);
     if (to.job.state() != pb::UPLOADING && !to.listed.has_coding())
       throw Failure(error(Code::conflict, "job {} has its matrix in raw parts", of.job_id));
@@ -85,6 +105,9 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
     const auto learned = capture([&] { return matrix::learn_cut(store_, bytes, parts.n, parts.dtype); });
     if (!learned) throw Failure({Code::invalid, learned.error().message});
     check_count_of_slabs(*learned->cut);
+    if (!to.listed.has_coding()) check_is_no_part(learned->coding, parts);
+    if (!to.listed.has_coding() && (to.listed.was_recalled() || may_have_forgotten(to.listed)))
+      check_has_no_slabs(to);
 
     // It is stored before it is named, and with parity, since no slab can be read without it.
     if (!to.listed.has_coding() || to.listed.coding().cut_sha256() == digest) {
@@ -93,6 +116,7 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
     }
     if (!to.listed.has_coding()) {
       const auto name_first = [&](pb::Upload& upload) {
+        if (may_have_gone_back(upload)) throw Failure(begun_again(of.job_id));
         if (!upload.has_coding()) *upload.mutable_coding() = learned->coding;
       };
       const std::uint64_t number = to.upload.number;
@@ -102,6 +126,8 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
       if (to.listed.coding().cut_sha256() == digest)
         cut_relay_.announce(bytes, parts.n, parts.dtype, to.bucket("matrix"));
     }
+    if (to.job.state() == pb::UPLOADING)
+      mark_once(Mark::cut(of.job_id, to.upload.number, to.listed.coding()));
     const auto in_force = to.listed.coding().cut_sha256() == digest ? learned->cut : cut_in(to);
     surveys_.strips().watch(store_, to.bucket("matrix"), in_force);
     CutPlan plan{to.listed.coding().cut_sha256(), takers(members_),
@@ -122,19 +148,43 @@ Result<Buffer> Uploads::cut_of(const std::string& id, const std::string& run) {
     const Admitted in(job, upload_for(job, run)->number());
     if (!in.listed.has_coding())
       throw Failure(error(Code::not_found, "The upload of job {} has no cut.", id));
-    const auto bytes = capture([&] {
-      return matrix::read_cut_bytes(store_, in.bucket("matrix"), in.listed.coding(), in.listed.n(),
-                                    in.listed.dtype());
-    });
+    const auto read_from = [&](const std::string& bucket) {
+      return capture([&] {
+        return matrix::read_cut_bytes(store_, bucket, in.listed.coding(), in.listed.n(), in.listed.dtype());
+      });
+    };
+    Result<Buffer> bytes = read_from(in.bucket("matrix"));
+    if (!bytes && bytes.error().code == Code::not_found && control::is_acknowledged(job))
+      bytes = read_from(proof_bucket(job.matrix()));
     return bytes ? bytes.value() : throw Failure(without_cut(in, bytes.error()));
   });
 }
 
 // The slabs of an open upload are of no use without their cut, which a sender that resumes does not have.
+// The store's not_found speaks only for the live workers. That will do while all rows can be sent again.
 Error Uploads::without_cut(const Admitted& in, const Error& problem) {
   if (problem.code != Code::not_found) return {Code::unavailable, problem.message};
-  if (in.job.state() == pb::UPLOADING) probe("node.cut_lost"), abort(in.job.id(), in.upload.number).value();
-  return error(Code::not_found, "The cut of job {} is lost.", in.job.id());
+  const std::string& id = in.job.id();
+  const Error lost = error(Code::not_found, "The cut of job {} is lost.", id);
+  if (in.job.state() != pb::UPLOADING) return lost;
+  const auto may_go = [&, cut = matrix::cut_block(in.bucket("matrix"), in.listed.coding())] {
+    std::vector<std::string> everybody;
+    members_.refresh().value();
+    for (const Member& worker : members_.workers()) everybody.push_back(worker.name);
+    const auto holdings = store_.quorum_inventory(cut.bucket, everybody);
+    return holdings && std::ranges::count(holdings.value(), cut, &store::Holding::id) == 0;
+  };
+  // The record decides, since a sender that leaves may have joined after this reading.
+  const Admitted latest(table_.get(id).value(), in.upload.number);
+  if (!latest.listed.rereadable() && !may_go()) {
+    probe("node.cut_out_of_reach");
+    return error(Code::unavailable,
+                 "the cut of job {} is on none of the workers that answer; try again when "
+                 "the others are back",
+                 id);
+  }
+  probe("node.cut_lost"), abort(id, in.upload.number).value();
+  return lost;
 }
 
 std::shared_ptr<const codec::Cut> Uploads::cut_in(const Admitted& in) {
@@ -188,6 +238,30 @@ Uploads::Admitted Uploads::admit_slab(const Part& slab, const Digest& cut) {
   throw Failure(error(Code::not_found, "There is no upload with that cut in job {}.", slab.job_id));
 }
 
+// Two forms with one Sum stand for each other, so they must have the same entries.
+void Uploads::hold_to_known_entries(const Admitted& to, const std::shared_ptr<const codec::Cut>& cut,
+                                    const store::BlockId& slab, const Digest& entries) {
+  const pb::Job& job = to.job;
+  std::optional<bool> is_same;
+  const bool borrows = job.state() != pb::UPLOADING && !job.matrix_of().empty();
+  if (control::is_acknowledged(job) || borrows)
+    is_same = known_proofs_.has(job.matrix(), slab.index, entries);
+  if (!is_same && job.matrix().coding().expects_proof() && borrows &&
+      table_.get(control::matrix_id_of(job))->state() == pb::DELETED) {
+    throw Failure(error(Code::conflict, "job {} takes no slabs, since the job that brought them was deleted",
+                        job.id()));
+  }
+  for (const store::BlockId& other : is_same ? std::vector<store::BlockId>() : store_.other_forms_of(slab)) {
+    const auto known = capture([&] { return slab_check_.entries_of(cut, other); });
+    if (known) is_same = known.value() == entries;
+    if (known) break;  // the others were held to it
+  }
+  if (is_same.value_or(true)) return;
+  probe("node.forged_slab_refused");
+  throw Failure(error(Code::conflict, "slab {} of job {} has other entries than these, with the same sum",
+                      slab.index, job.id()));
+}
+
 void Uploads::store_converted_slab(const UploadKey& upload, const Digest& cut, Index index,
                                    const codec::Sum& sum, const Buffer& bytes) {
   auto job = hints_.peek(upload.job_id, Instant::max());
@@ -220,6 +294,7 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     const InClass in_class(class_of_upload(to.upload.parts, to.job));
     if (slab.index == cut->slabs() - 1) job::wait_while_held(slab.job_id, "last-slab", members_.self().name);
     check_bytes(slab, "A");
+    if (to.job.state() == pb::UPLOADING) mark_once(Mark::cut(slab.job_id, to.upload.number, upload.coding()));
 
     const std::vector<Member> workers = takers(members_);
     const auto chosen = std::ranges::find(workers, slab.home, &Member::name);
@@ -233,8 +308,14 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
     const bool is_at_home = home.name == members_.self().name;
     matrix::SlabSurvey survey;
     const auto see = [&](auto, auto, codec::ConstTile tile) { is_at_home ? survey.add(tile) : void(); };
-    if (slab_check_.check(cut, slab.index, slab.bytes, stated.value(), see).looks_rounded) note_rounding(to);
+    if (slab.bytes.size() > kMaxPartBytes)
+      throw Failure(error(Code::invalid, "slab {} is too large", slab.index));
     slab.digest = matrix::StoredPart::slab(sum, slab.bytes.size(), slab.digest).block;
+    const store::BlockId block{bucket, slab.index, slab.digest};
+    const SlabCheck::Findings findings = slab_check_.check(cut, block, slab.bytes, see);
+    if (findings.looks_rounded) note_rounding(to);
+    hold_to_known_entries(to, cut, block, findings.entries);
+    if (control::is_acknowledged(to.job) && is_saved_in_another_form(store_, block)) return;
     surveys_.strips().watch(store_, bucket, cut);
     if (is_at_home) surveys_.strips().note({bucket, slab.index, slab.digest}, std::move(survey));
     note_other_version(to, slab);
