@@ -234,9 +234,12 @@ class SessionRequests::Handlers {
     serve_bytes<wire::SurveyModel>([](Session& session, const auto& request, const Buffer& payload) {
       return session.compressor().model().survey(request, payload);
     });
-    serve_bytes<wire::ReadRuns>([](Session& session, const auto& request, const Buffer&) {
-      return session.compressor().read(request);
-    });
+    serve_in_session<wire::ReadRuns, wire::RunsRead, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          With<wire::RunsRead> reply{{}, session.compressor().read(request)};
+          reply.message.set_is_terse(request.is_terse());
+          return reply;
+        });
     serve_in_session<wire::MakeStrip, wire::MadeStrip, Session>(
         [](Session& session, const auto& request, const Buffer&) {
           return With{session.compressor().make(request)};

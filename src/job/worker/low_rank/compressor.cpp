@@ -230,8 +230,14 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
       if (compressor.wants(row) && gathering.rows[row].empty())
         wanted.own_tiles[first + row] = compressor.own_tiles(row);
     }
-    fetch_runs(peers_, tiling, rows_.shape(), tasks_.at(strip).parts, wanted,
-               [&](Index position, Buffer runs) { gathering.rows[position - first] = std::move(runs); });
+    const auto take = [&](Index position, Buffer runs) {
+      gathering.rows[position - first] = std::move(runs);
+    };
+    if (!fetch_runs(peers_, tiling, rows_.shape(), tasks_.at(strip).parts, wanted, take)) {
+      probe("low_rank.went_without_further_samples");
+      gathering.rows.clear();
+      return offload(Lane::compute, [&] { compressor.forgo_further_samples(); });
+    }
   }
   round.set_fetching_s((now() - began).count());
   for (const Buffer& row : gathering.rows) round.set_bytes(round.bytes() + row.size());

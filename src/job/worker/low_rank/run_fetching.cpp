@@ -86,6 +86,8 @@ class Fetching {
     lateness_.note_open(--open_);
   }
 
+  bool is_complete() const { return is_complete_; }
+
  private:
   bool is_only_with(WorkerId reader, const Part& part) const {
     return std::ranges::all_of(part.placed->readers(),
@@ -116,6 +118,7 @@ class Fetching {
     assign(request.mutable_sketched(), wanted_.order.sketched);
     request.set_tolerance(wanted_.order.tolerance);
     request.set_least_norm(wanted_.order.least_norm);
+    request.set_is_terse(!wanted_.order.is_plain);
     std::vector<Index> positions;
     for (const Part& part : parts) {
       if (is_only_with(reader, part)) request.set_only_here(true);
@@ -127,8 +130,9 @@ class Fetching {
         assign(row.mutable_own_tiles(), wanted_.own_tiles.at(position));
       }
     }
-    const Buffer joined = peers_.call_unless_lost<wire::Done>(reader, request)->payload;
-    const std::vector<Buffer> rows = split_buffers(joined, std::ssize(positions));
+    const With<wire::RunsRead> reply = peers_.call_unless_lost<wire::RunsRead>(reader, request).value();
+    if (wanted_.order.is_further() && !reply.message.is_terse()) return void(is_complete_ = false);
+    const std::vector<Buffer> rows = split_buffers(reply.payload, std::ssize(positions));
     for (std::size_t i = 0; i < rows.size(); ++i) take_(positions[i], rows[i]);
   }
 
@@ -141,11 +145,12 @@ class Fetching {
   Lateness lateness_;
   Index open_, answers_ = 0;
   Seconds waited_{};
+  bool is_complete_ = true;
 };
 
 }  // namespace
 
-void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
+bool fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
                 const wire::PlacedParts& parts, const WantedRuns& wanted,
                 const std::function<void(Index, Buffer)>& take) {
   std::map<Index, Index> positions;  // in the tiling, by those in the stored matrix
@@ -187,6 +192,7 @@ void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
   for_each_index(std::ssize(calls), shape.is_coded() ? std::ssize(calls) + 1 : kCallsInFlight, [&](Index i) {
     fetching.from_usual_reader(calls[i]);
   }).value();
+  return fetching.is_complete();
 }
 
 }  // namespace farsolve::job::low_rank

@@ -19,8 +19,9 @@ struct WantedRuns {
   bool backwards;
 };
 
-// `take` is given each row's position and its runs, perhaps twice. Throws Failure.
-void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
+// `take` is given each row's position and its runs, perhaps twice. Returns false if some rows are missing,
+// since further samples were asked of a reader of an earlier release. Throws Failure.
+bool fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
                 const wire::PlacedParts& parts, const WantedRuns& wanted,
                 const std::function<void(Index position, Buffer runs)>& take);
 

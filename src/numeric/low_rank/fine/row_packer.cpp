@@ -60,17 +60,21 @@ digits::Allowance RunWriter::allowance_for(double tolerance, Index samples) cons
           magnification_ ? 0 : kRoundingShare * tolerance};
 }
 
+void RunWriter::write(std::span<const double> numbers, digits::Allowance allowance) {
+  end_ = (order_.is_plain ? digits::write : digits::write_tightly)(numbers, allowance, end_);
+}
+
 void RunWriter::write_sketch(std::span<const double> samples) {
-  end_ = digits::write_tightly(samples, allowance_for(order_.tolerance, order_.samples), end_);
+  write(samples, allowance_for(order_.tolerance, order_.samples));
 }
 
 void RunWriter::write_entries(Index tile, std::span<const double> numbers) {
   const double tolerance = tile == strip_ ? std::min(order_.tolerance, kMostDiagonalError) : order_.tolerance;
-  end_ = digits::write_tightly(numbers, allowance_for(tolerance, 1), end_);
+  write(numbers, allowance_for(tolerance, 1));
 }
 
 RowPacker::Prepared::Prepared(Order given) : order(std::move(given)) {
-  if (order.samples > 0) sketcher.emplace(order.samples, !order.is_first());
+  if (order.samples > 0) sketcher.emplace(order.samples, order.is_further());
 }
 
 RowPacker::RowPacker(const Analysis& analysis, Index reals_per_entry)

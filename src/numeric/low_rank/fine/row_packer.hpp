@@ -18,8 +18,11 @@ struct Order {
   double least_norm = 0;
   // The tiles that are sketched, in ascending order. None stands for all, and for the diagonal tile whole.
   std::vector<Index> sketched = {};
+  // As the release before asks: runs are in whole bytes, and a later sketch is not joined to the first.
+  bool is_plain = false;
 
   bool is_first() const { return samples > 0 && sketched.empty(); }
+  bool is_further() const { return !sketched.empty() && !is_plain; }  // see Sketcher
   bool sketches(Index tile) const { return is_first() || std::ranges::binary_search(sketched, tile); }
   bool operator==(const Order&) const = default;
 };
@@ -44,6 +47,7 @@ class RunWriter {
 
  private:
   digits::Allowance allowance_for(double tolerance, Index samples) const;
+  void write(std::span<const double> numbers, digits::Allowance allowance);
 
   const Order& order_;
   const Index strip_, height_;

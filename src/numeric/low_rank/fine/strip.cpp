@@ -286,6 +286,14 @@ void StripCompressor<E>::want_rows() {
 }
 
 template <Entry E>
+void StripCompressor<E>::forgo_further_samples() {
+  require(order_.is_further(), "further samples were wanted");
+  first_rows_.clear(), first_samples_ = 0, has_widened_many_ = false;
+  want_rows();
+  round_ = Round::rows;
+}
+
+template <Entry E>
 void StripCompressor<E>::end_round() {
   if (round_ == Round::sketches && want_wider_sketches()) return;
   rows_.clear(), first_rows_.clear();

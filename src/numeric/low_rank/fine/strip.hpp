@@ -53,6 +53,8 @@ class StripCompressor {
   // Once for each tile. Any number of threads may call it at once.
   void work(Index column);
   void end_round();
+  // In place of a round of further samples that cannot be had. Their tiles then come whole.
+  void forgo_further_samples();
 
   bool used_skeletons() const { return std::ranges::any_of(tiles_, &TileState::from_skeleton); }
   Strip result() &&;

@@ -94,7 +94,7 @@ ColumnPlaces::ColumnPlaces(const Analysis& of, const std::function<Index(Index)>
 
 template <Entry E>
 TilePacker<E>::Sketches::Sketches(const ColumnPlaces& places, const Order& order, std::vector<Index> rows)
-    : sketcher(order.samples, !order.is_first()), members(std::move(rows)) {
+    : sketcher(order.samples, order.is_further()), members(std::move(rows)) {
   for (Index tile = 0; tile < places.analysis.tiling.blocks(); ++tile)
     slots.push_back(order.sketches(tile) ? tiles++ : -1);
   sums = Matrix<E>::zeros(kTogether * order.samples, groups() * tiles);

@@ -236,17 +236,23 @@ TEST(FineCopy, NoisyEntriesGetOnlyTheDigitsThatTheyHave) {
 }
 
 // A strip whose rows are these columns: what it orders, what it makes, and the entries that it foresees.
-std::tuple<std::vector<Order>, Strip, Index> compressed(View<const double> rows, Index strip) {
+// Its odd rows may be with a reader of the release before.
+std::tuple<std::vector<Order>, Strip, Index> compressed(View<const double> rows, Index strip,
+                                                        bool is_mixed = false) {
   const Scaling none{std::vector<int>(rows.rows), std::vector<int>(rows.rows)};
   const Analysis analysis{none, none, Tiling::natural(rows.rows, rows.cols)};
   const RowPacker packer(analysis, 1);
   StripCompressor<double> compressor(analysis, strip, {.samples = samples_for(0)});
   std::vector<Order> orders;
   for (; !compressor.done(); compressor.end_round()) {
-    const RowPacker::Prepared order(compressor.order());
+    if (is_mixed && compressor.order().is_further()) compressor.forgo_further_samples();
+    Order of_odd = compressor.order();
+    of_odd.is_plain = is_mixed;
+    const RowPacker::Prepared order(compressor.order()), odd(of_odd);
     std::vector<Buffer> packed;
     for (Index i = 0; i < rows.cols; ++i)
-      packed.push_back(packer.pack<double>(order, strip * rows.cols + i, compressor.own_tiles(i),
+      packed.push_back(packer.pack<double>(i % 2 == 0 ? order : odd, strip * rows.cols + i,
+                                           compressor.own_tiles(i),
                                            {rows.column(i), std::size_t(rows.rows)}));
     compressor.begin_round(packed);
     for (Index column = 0; column < analysis.tiling.blocks(); ++column) compressor.work(column);
@@ -260,13 +266,13 @@ std::tuple<std::vector<Order>, Strip, Index> compressed(View<const double> rows,
 struct LevelStrip {
   static constexpr Index kWidth = 300, kBlocks = 5;
 
-  explicit LevelStrip(Index rank) {
+  explicit LevelStrip(Index rank, bool is_mixed = false) {
     const Matrix<double> rows(kBlocks * kWidth, kWidth);
     for (Index j = 0; j < kBlocks; ++j) {
       multiply<double>(rows.row_range(j * kWidth, (j + 1) * kWidth), Accumulation::set,
                        gaussian<double>(kWidth, rank, j), gaussian<double>(rank, kWidth, kBlocks + j));
     }
-    const auto [asked, strip, foreseen] = compressed(rows, 1);
+    const auto [asked, strip, foreseen] = compressed(rows, 1, is_mixed);
     orders = asked;
     foreseen_share = double(foreseen) / double(rows.rows * kWidth);
     const Matrix<double> last = converted<double, float>(expand(strip.rough.back().unpack<float>(0)));
@@ -289,6 +295,32 @@ TEST(Strip, SketchesGetWiderWhereTheRanksCallForIt) {
   EXPECT_LT(high.foreseen_share, 0.6);
   EXPECT_GT(full.foreseen_share, 0.95);
   EXPECT_LT(high.orders[1].samples, 60 + kProbes + 1) << "the first samples are not fetched again";
+}
+
+TEST(Strip, TakesWholeTilesWhereAnEarlierReleaseHasNoFurtherSamples) {
+  const LevelStrip low(15, /*is_mixed=*/true), high(60, /*is_mixed=*/true);
+  EXPECT_TRUE(low.orders.back().whole.empty());
+  EXPECT_EQ(high.orders.back().whole.size(), LevelStrip::kBlocks - 1);
+  for (const LevelStrip& strip : {low, high}) EXPECT_LT(strip.error, 1e-3);
+}
+
+// It knows no tight run, and takes a wider sketch by the first one's draws.
+TEST(Strip, IsPackedPlainlyForAnEarlierRelease) {
+  constexpr Index kWidth = 64, kTiles = 2;
+  const Scaling none{std::vector<int>(kTiles * kWidth), std::vector<int>(kTiles * kWidth)};
+  const Analysis analysis{none, none, Tiling::natural(kTiles * kWidth, kWidth)};
+  const Matrix<double> row = gaussian<double>(kTiles * kWidth, 1, 1);
+  const auto packed = [&](std::vector<Index> sketched, bool is_plain) {
+    const RowPacker::Prepared order({samples_for(0), {}, 1e-4, 1, std::move(sketched), is_plain});
+    return std::string(RowPacker(analysis, 1).pack<double>(order, 0, {}, {row.data, kTiles * kWidth}).view());
+  };
+  const auto is_tight = [](const std::string& runs) {
+    return (runs.at(digits::kHeaderSize - 1) & 0x80) != 0;
+  };
+  for (const bool is_plain : {false, true}) {
+    EXPECT_EQ(is_tight(packed({}, is_plain)), !is_plain);
+    EXPECT_EQ(packed({}, is_plain).starts_with(packed({0, 1}, is_plain)), is_plain);
+  }
 }
 
 TEST(Strip, AFewNearTilesGetFurtherSamplesIfThatSavesEnough) {
