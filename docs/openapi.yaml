@@ -118,6 +118,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Adds the users of a backup whom the cluster has never had, without tokens or rights.
+      parameters:
+        - {name: removed, in: query, description: One of the `reused_names` who came from an earlier backup. They are removed unless they have a token., schema: {type: string}}
       requestBody:
         content: {application/x-protobuf: {schema: {type: string, format: binary}}}
       responses:

@@ -62,7 +62,7 @@ use_precompiled_headers(simulation_test)
 add_shards(simulation 4)  # each uses every core, but leaves most idle while a campaign's last seeds run
 
 # Faults that tests/cluster preloads into real workers: tests/preload/<name>.cpp becomes bin/<name>.so.
-foreach(fault clock_set_back failing_disk few_addresses flipped_messages hanging_calls no_locks slow_calls unknown_space wrong_blas)
+foreach(fault clock_set_back failing_disk few_addresses flipped_messages hanging_calls no_locks other_owner slow_calls unknown_space wrong_blas)
   add_library(${fault} MODULE preload/${fault}.cpp)
   set_target_properties(${fault} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

@@ -194,6 +194,34 @@ Restored restore_job(client::Failover& cluster, const BackupReader& backup, cons
   throw Failure(error(Code::unavailable, "the workers keep losing its blocks; see `farsolve doctor`"));
 }
 
+std::set<std::string> users_without_tokens(client::Failover& cluster) {
+  std::set<std::string> names;
+  for (const Json reply = cluster.call({"GET", "/v1/users"}).value(); const Json& user : reply.at("users")) {
+    if (user.at("tokens").empty()) names.insert(user.at("name").get<std::string>());
+  }
+  return names;
+}
+
+// Whether the cluster's user of that name is the one whom the backup knows as removed, as after the restore
+// of an earlier backup. Jobs outlast their owner, so the two have one in common, or that user has nothing at
+// all.
+bool is_same_user(client::Failover& cluster, const BackupReader& backup, const std::string& name) {
+  const auto page =
+      ask<pb::SavedJobs>(cluster, {"GET", "/v1/backup/jobs?after=" + client::escape(name + "/")});
+  std::set<std::pair<std::string, std::uint64_t>> uploads;
+  bool has_jobs = false;
+  for (const pb::SavedJob& own : page.jobs()) {
+    if (owner_of(own.job().id()) != name) continue;
+    has_jobs = true;
+    for (const pb::Upload& upload : own.job().uploads()) uploads.emplace(own.job().id(), upload.number());
+  }
+  if (!has_jobs) return users_without_tokens(cluster).contains(name);
+  return std::ranges::any_of(backup.jobs(), [&](const pb::SavedJob& saved) {
+    return !saved.job().uploads().empty() &&
+           uploads.contains({saved.job().id(), saved.job().uploads(0).number()});
+  });
+}
+
 std::string some_of(const Json& names) {
   auto some = names.get<std::vector<std::string>>();
   if (some.size() > kMostNamed) some.resize(kMostNamed), some.push_back("and more (see --json)");
@@ -207,10 +235,15 @@ std::string restore_report(const Json& outcome) {
   const auto tell = [&](const char* key, std::string_view words) {
     if (!outcome.at(key).empty()) report += fmt::format("{}: {}\n", words, some_of(outcome.at(key)));
   };
-  tell("added_users", "these users are back without tokens or rights; run `farsolve token add NAME`");
+  tell("users_without_tokens",
+       "these users have no token, and a restore gives back no rights; run `farsolve token add NAME`");
   tell("run_again",
        "these had not ended, and run again. If they have ended since in a cluster that is gone, the new x "
        "passes the same gate, but may differ from that one");
+  tell("may_run_again",
+       "these had not ended, and were here already. If an earlier restore added them, they have run again, "
+       "and "
+       "their x may differ from one that a lost cluster gave");
   for (const Json& conflict : outcome.at("conflicts")) {
     report += fmt::format("the id {} names something else here, so the backup's job is the admin's job {}\n",
                           conflict.at("id").get<std::string>(), conflict.at("kept_as").get<std::string>());
@@ -236,29 +269,44 @@ void restore(Invocation& invocation, const Options& options) {
 
   const auto patience = cluster->ride_out_outages();
   const std::string accounts = backup.head().accounts().SerializeAsString();
-  const Json users = cluster->call({"POST", "/v1/backup/users", accounts, "application/x-protobuf"}).value();
-  const auto reused = users.at("reused_names").get<std::set<std::string>>();
+  const auto send_users = [&](const std::string& query) {
+    return cluster->call({"POST", "/v1/backup/users" + query, accounts, "application/x-protobuf"}).value();
+  };
+  const Json users = send_users("");
+  std::set<std::string> reused;
+  for (const std::string& name : users.at("reused_names").get<std::set<std::string>>())
+    is_same_user(*cluster, backup, name) ? void(send_users("?removed=" + client::escape(name)))
+                                         : void(reused.insert(name));
   std::vector<Restored> replies(jobs.size());
   for_each_job("restoring", jobs, [&](Index i) {
     replies[i] = restore_job(*cluster, backup, jobs[i], reused.contains(owner_of(jobs[i].job().id())));
   });
 
   std::map<Restored::Outcome, Index> counts;
-  Json run_again = Json::array(), conflicts = Json::array(), left_out = Json::array();
+  Json run_again = Json::array(), may_run_again = Json::array(), conflicts = Json::array(),
+       left_out = Json::array();
   for (std::size_t i = 0; i < jobs.size(); ++i) {
     const pb::Job& job = jobs[i].job();
     const Restored::Outcome outcome = replies[i].outcome();
     counts[outcome] += job.state() != pb::DELETED;
     if (outcome == Restored::ADDED && is_unfinished(jobs[i])) run_again.push_back(job.id());
+    if (outcome == Restored::KNOWN && is_unfinished(jobs[i])) may_run_again.push_back(job.id());
     if (outcome == Restored::SET_ASIDE) conflicts.push_back({{"id", job.id()}, {"kept_as", replies[i].id()}});
-    if (outcome == Restored::ID_IN_USE && job.state() != pb::DELETED) left_out.push_back(job.id());
+    if (outcome == Restored::ID_IN_USE) left_out.push_back(job.id());
+  }
+  Json without_tokens = Json::array();
+  for (const auto names = users_without_tokens(*cluster);
+       const pb::User& user : backup.head().accounts().users()) {
+    if (names.contains(user.name())) without_tokens.push_back(user.name());
   }
   const Json outcome{{"backup", contents},
                      {"added", counts[Restored::ADDED]},
                      {"known", counts[Restored::KNOWN]},
                      {"deleted", counts[Restored::DELETED]},
                      {"added_users", users.at("added")},
+                     {"users_without_tokens", without_tokens},
                      {"run_again", run_again},
+                     {"may_run_again", may_run_again},
                      {"conflicts", conflicts},
                      {"left_out", left_out}};
   print_outcome(invocation, outcome, restore_report(outcome));

@@ -43,6 +43,18 @@ void write_at(const lab::Descriptor& file, Bytes offset, std::string_view bytes,
   }
 }
 
+// A share may show our files as another user's. A new one beside the folder tells as whose.
+bool is_ours(const struct stat& folder, const fs::path& path) {
+  if (folder.st_uid == ::geteuid()) return true;
+  std::string name = path.string() + ".XXXXXX";
+  const int file = ::mkostemp(name.data(), O_CLOEXEC);
+  if (file < 0) return false;
+  struct stat made {};
+  const bool is_same = ::fstat(file, &made) == 0 && made.st_uid == folder.st_uid;
+  ::close(file), ::unlink(name.c_str());
+  return is_same;
+}
+
 // "backup/" names the same as "backup".
 fs::path with_name(const fs::path& folder) {
   if (folder.empty()) throw Failure(error(Code::invalid, "name the backup's folder"));
@@ -56,7 +68,8 @@ BackupWriter::BackupWriter(const fs::path& folder)
     : folder_(with_name(folder)), draft_(folder_.string() + ".partial") {
   if (std::error_code unknown; fs::exists(fs::symlink_status(folder_, unknown)))
     throw Failure(error(Code::invalid, "{} exists already; a backup needs a new folder", folder.string()));
-  if (::mkdir(draft_.c_str(), 0700) < 0 && errno != EEXIST) checked(-1, "make", draft_);
+  const bool is_new = ::mkdir(draft_.c_str(), 0700) == 0;
+  if (!is_new && errno != EEXIST) checked(-1, "make", draft_);
   lock_ = lab::Descriptor(
       int(checked(::open(draft_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC), "open", draft_)));
   if (::flock(lock_.get(), LOCK_EX | LOCK_NB) < 0 && errno == EWOULDBLOCK)
@@ -68,11 +81,12 @@ BackupWriter::BackupWriter(const fs::path& folder)
   const auto is_foreign = [](const fs::directory_entry& file) {
     return file.path().filename() != kBlocks && file.path().filename() != kIndex;
   };
-  if (opened.st_ino != named.st_ino || opened.st_uid != ::geteuid() ||
+  if (opened.st_ino != named.st_ino || (!is_new && !is_ours(opened, draft_)) ||
       std::ranges::any_of(fs::directory_iterator(draft_), is_foreign))
     throw Failure(
         error(Code::invalid, "{} is in the way, and is no unfinished backup of yours", draft_.string()));
-  checked(::fchmod(lock_.get(), 0700), "make private", draft_);
+  // Such a share may refuse every change of mode, and has made a new folder as private as it can.
+  if (!is_new && (opened.st_mode & 077) != 0) checked(::fchmod(lock_.get(), 0700), "make private", draft_);
   remove_files();
   blocks_ = create(kBlocks);
 }

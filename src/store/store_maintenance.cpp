@@ -133,7 +133,7 @@ std::vector<std::string> Store::drained_workers(std::string* obstacle) {
   const std::vector<std::string> buckets(listing.buckets.begin(), listing.buckets.end());
   bool all_safe = true;
   for_each_index(std::ssize(buckets), kMostUnscanned, [&](Index i) {
-    const auto retention = parts_->retention(buckets[i], Retention::keep_copies);
+    const auto retention = parts_->retention(buckets[i], Retention::held_cache);
     const Retention kept = retention ? retention.value() : Retention::keep;
     if (kept == Retention::drop) return;
     const Inventory found = take_inventory(parts_->peers, buckets[i], {});

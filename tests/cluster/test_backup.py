@@ -9,12 +9,14 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
+import pytest
 import test_computed as computed
 from common import BAD_INPUT, NO_SUCH_JOB, NOT_ALLOWED, TAKEN, UNAVAILABLE, Example, NewCluster, new_id
+from preloading import BUILT
 from tap import Tap
 
 from farsolve_lab import Cluster, System, holds, wait_until
-from farsolve_lab.command import Running, farsolve
+from farsolve_lab.command import Running, farsolve, program
 
 
 @contextmanager
@@ -100,7 +102,8 @@ def test_every_kind_of_job_comes_back_in_an_empty_cluster_though_both_commands_a
     assert new.run("status", "coded").code == NO_SUCH_JOB
     assert new.status("pinned")["state"] == "solved"
     report = new.run("restore", folder).checked().stdout
-    assert "coded, model, patched\n" in report and "ids from after that are unknown" in report
+    assert "coded, model, patched\n" in report and "gave: raw\n" in report
+    assert "NAME`: alice, carol\n" in report and "ids from after that are unknown" in report
     again = new.ask("restore", folder)
     assert (again["added"], again["known"], again["conflicts"]) == (0, 7, [])
 
@@ -215,6 +218,72 @@ def test_an_id_that_names_another_matrix_after_a_restore_neither_answers_for_the
     assert [job["id"] for job in alice.ask("list", matrix_of="dam")] == ["dam"]
     alice.ask("delete", "dam")
     assert codes(alice, "dam") == [TAKEN, TAKEN]
+
+
+def test_two_backups_bring_back_the_jobs_and_spent_ids_of_a_user_who_was_removed_between_them(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    old, system = new_cluster(workers=3, rtt_ms=0), example("dam", 90)
+    ann, bob = old.add_user("ann"), old.add_user("bob")
+    ann.solve(system, id="first")
+    old.ask("backup", scratch / "weekly")
+    cat = old.add_user("cat")
+    for user in (ann, bob, cat):
+        user.solve(system, id="later")
+    for user in (old, ann):
+        user.solve(system, id="spent")
+        user.ask("delete", "spent")
+    for name in ("ann", "bob", "cat"):
+        old.ask("user", "remove", name)
+    old.ask("backup", scratch / "daily")
+    old.down()
+
+    new = new_cluster(workers=3, rtt_ms=0)
+    new.ask("restore", scratch / "weekly")
+    new.add_user("cat")
+    assert new.request("PUT", "/v1/jobs/spent", {"n": 90}).status == 200
+    restored = new.run("restore", scratch / "daily", json=True)
+    assert restored.code == TAKEN and restored.json["left_out"] == ["spent"]
+    assert [conflict["id"] for conflict in restored.json["conflicts"]] == ["cat/later"]
+    assert {user["name"] for user in new.ask("user", "list")} == {"admin", "cat"}
+    assert new.status("ann/later")["state"] == new.status("bob/later")["state"] == "solved"
+    assert new.ask("backup", scratch / "again")["deleted"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells that it has been solved since")
+def test_a_restored_job_that_had_not_ended_waits_for_its_owner(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    old = new_cluster(workers=3, rtt_ms=0)
+    holds.hold("dam", "loading")
+    old.submit(example("dam", 90), id="dam")
+    old.ask("backup", scratch / "backup")
+    old.down()
+    new = new_cluster(workers=3, rtt_ms=0)
+    new.ask("restore", scratch / "backup")
+    assert new.status("dam")["state"] == "paused"
+
+
+def test_a_repeated_load_case_needs_the_scales_that_it_had(cluster: Cluster, example: Example) -> None:
+    system, (plain, scaled, stated, inherited) = example("dam", 50), (new_id() for _ in range(4))
+    np.save(scales := system.folder / "scales.npy", 2.0 ** (np.arange(50) % 5))
+
+    def code(lender: str, job_id: str, *words: object) -> int:
+        return cluster.run("solve", system.b, "-o", system.x, *words, matrix_of=lender, id=job_id).code
+
+    cluster.solve(system, id=plain)
+    cluster.solve(system, id=scaled, scales=scales)
+    assert code(plain, stated, "--scales", scales) == code(scaled, inherited) == 0
+    assert code(plain, stated) == code(plain, inherited) == TAKEN
+    cluster.ask("delete", scaled)
+    assert code(plain, stated, "--scales", scales) == code(scaled, inherited) == 0
+
+
+def test_a_backup_goes_to_a_share_that_shows_another_owner(new_cluster: NewCluster, scratch: Path) -> None:
+    cluster = new_cluster(workers=3, rtt_ms=0)
+    (scratch / "repeated.partial").mkdir()
+    for name in ("new", "repeated"):
+        Running("env", f"LD_PRELOAD={BUILT / 'other_owner.so'}", program(), "backup", scratch / name,
+                config=cluster.config).wait().checked()
+    assert {path.name for path in scratch.glob("[nr]e[wp]*")} == {"new", "repeated"}
 
 
 def test_a_result_that_is_lost_fails_a_backup_and_comes_back_from_one(

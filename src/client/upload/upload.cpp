@@ -182,15 +182,13 @@ Json send_and_assemble(Uploader& uploader, const Submission& submission, std::ve
   return matrix;
 }
 
-// `job` is the load case's own. Once that is committed, a repetition does not need the lender.
+// `job` is the load case's own. Once that is committed, a repetition does without a lender that is gone.
 std::vector<double> inherited_scales(Failover& cluster, const Submission& submission, const Json& job) {
   if (submission.matrix_of.empty() || !job.value("scales", false)) return {};
-  const bool has_its_own = !job.value("takes_parts", true);
-  const auto own = capture([&] {
-    return scales_of_job(cluster, has_its_own ? submission.id : submission.matrix_of, submission.transpose);
-  });
-  return own || !has_its_own ? own.value()
-                             : scales_of_job(cluster, submission.matrix_of, submission.transpose);
+  const auto lent =
+      capture([&] { return scales_of_job(cluster, submission.matrix_of, submission.transpose); });
+  if (lent || job.value("takes_parts", true)) return lent.value();
+  return scales_of_job(cluster, submission.id, submission.transpose);
 }
 
 Index entries_beside_matrix(const Submission& submission) {

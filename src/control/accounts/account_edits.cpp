@@ -216,10 +216,11 @@ void renew_token(pb::Accounts& accounts, const std::string& name, const std::str
     throw Failure(error(Code::not_found, "{} has no such token; see `token list`", name));
   const auto end_of = [](double at_s) { return at_s == 0 ? HUGE_VAL : at_s; };
   const double before_s = end_of(token->expires_at_s()), after_s = end_of(expires_at_s);
-  if (after_s + kClockToleranceS < before_s)
+  // An old copy of a suspended one gives no access, however long it holds.
+  if (!token->suspended() && after_s + kClockToleranceS < before_s)
     throw Failure(error(Code::invalid,
                         "that token holds for longer already; to shorten that, add another and revoke it"));
-  if (after_s > before_s) token->set_expires_at_s(expires_at_s);
+  if (token->suspended() || after_s > before_s) token->set_expires_at_s(expires_at_s);
   token->clear_suspended();
 }
 

@@ -25,23 +25,6 @@ pb::MatrixUse::Phase phase_of(const pb::Job& job) {
   return is_on_record(job) ? pb::MatrixUse::DONE : pb::MatrixUse::UNRECORDED;
 }
 
-// Only a job that was committed has checked its matrix, and a tombstone no longer describes it.
-std::optional<pb::Matrix> record_by(const pb::Job& job) {
-  if (job.input_digest().empty() || job.state() == pb::DELETED || !use_of(job)) return std::nullopt;
-  pb::Matrix record;
-  record.set_id(matrix_id_of(job));
-  record.set_owner(owner_of(record.id()));
-  record.set_n(root_order(job));
-  record.set_dtype(job.matrix().dtype());
-  *record.mutable_stored() = job.matrix();
-  record.mutable_stored()->clear_patched();
-  // A load case has no sender for A, so its commit has seen to two copies.
-  record.set_durability(is_acknowledged(job)      ? durability_to_be_saved(job)
-                        : job.matrix_of().empty() ? pb::ONE_COPY
-                                                  : pb::TWO_SITES);
-  return record;
-}
-
 // A reader's load case does not decide how long another user's numbers stay.
 bool leaves_cache(const pb::Job& job) {
   if (job.options().has_keep_s() || pins_matrix(job) || job.state() == pb::DELETED) return false;
@@ -188,6 +171,23 @@ std::optional<pb::MatrixUse> use_of(const pb::Job& job) {
   return use;
 }
 
+// Only a job that was committed has checked its matrix, and a tombstone no longer describes it.
+std::optional<pb::Matrix> record_by(const pb::Job& job) {
+  if (job.input_digest().empty() || job.state() == pb::DELETED || !use_of(job)) return std::nullopt;
+  pb::Matrix record;
+  record.set_id(matrix_id_of(job));
+  record.set_owner(owner_of(record.id()));
+  record.set_n(root_order(job));
+  record.set_dtype(job.matrix().dtype());
+  *record.mutable_stored() = job.matrix();
+  record.mutable_stored()->clear_patched();
+  // A load case has no sender for A, so its commit has seen to two copies.
+  record.set_durability(is_acknowledged(job)      ? durability_to_be_saved(job)
+                        : job.matrix_of().empty() ? pb::ONE_COPY
+                                                  : pb::TWO_SITES);
+  return record;
+}
+
 Matrix as_used_by(const pb::Job& job, Matrix matrix) {
   if (!matrix.record && !job.pin().unchecked()) matrix.record = record_by(job);
   matrix.uses.erase(job.id());
@@ -205,11 +205,15 @@ void keep_matrix_in_step(const std::optional<pb::Job>& listed, const pb::Job& af
     transaction.erasures.push_back(KeyRange::only(use_key(matrix_id_of(before), after.id())));
   if (is && (moved || !same(was, is))) put_use(id, after.id(), *is, transaction);
   if (!has_seen_matrix || !has_checked_matrix(before, after)) return;
-  if (before.pin().unchecked() || before.takes_parts_again())
-    transaction.erasures.push_back(KeyRange::only(eviction_key(id, upload_of(after.matrix()))));
-  if (const auto record = record_by(after)) transaction.puts.push_back({record_key(id), encode(*record)});
+  const auto record = record_by(after);
+  if (record) transaction.puts.push_back({record_key(id), encode(*record)});
+  // A job that comes from its record has not just looked.
+  if (record && listed) {
+    for (const auto& key_of : {eviction_key, gap_key})
+      transaction.erasures.push_back(KeyRange::only(key_of(id, upload_of(after.matrix()))));
+  }
   // Its own patch is the only one that can have been sent again, and a job that is done does not look at it.
-  if (after.has_patch() && record_by(after) && !patches_of(after).empty() && !restores_matrix(before))
+  if (after.has_patch() && record && !patches_of(after).empty() && !restores_matrix(before))
     transaction.erasures.push_back(KeyRange::only(eviction_key(id, patches_of(after).back())));
 }
 

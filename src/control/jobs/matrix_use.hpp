@@ -26,6 +26,8 @@ double pinned_until_s(const pb::Job& job);
 pb::Durability durability_to_be_saved(const pb::Job& job);
 
 std::optional<pb::MatrixUse> use_of(const pb::Job& job);
+// The record of its root, once the job has found that whole.
+std::optional<pb::Matrix> record_by(const pb::Job& job);
 // The job's matrix, with its patches, from a reading that may be older than the job.
 Matrix as_used_by(const pb::Job& job, Matrix matrix);
 

@@ -59,7 +59,9 @@ Retention of_upload(const BucketName& name, const pb::JobRecord& record, const S
 
 Retention of_matrix(const BucketName& name, const pb::JobRecord& record, const Matrix& matrix,
                     const Settings& settings) {
-  const Retention sealed = tenure_of(matrix, settings, time_for_expiry_s()).retention;
+  Retention sealed = Retention::drop;  // by any upload, since their manifests share a bucket
+  for (const std::uint64_t upload : uploads_of(matrix))
+    sealed = std::min(sealed, tenure_of(in_upload(matrix, upload), settings, time_for_expiry_s()).retention);
   if (is_model_id(name.job_id)) return sealed;  // its jobs use it from their first request
   const Retention unsealed = name.kind == "matrix" && is_of_dropped_upload(name, record.job())
                                  ? Retention::drop
@@ -92,8 +94,8 @@ Retention beside_matrix(const pb::Job& job, const Look& look, const Settings& se
   const Outcome seen = look({{KeyRange::only(kMatricesAgreeKey)},
                              {keys_of_matrix(matrix_id_of(job))},
                              {KeyRange::only(kServedAtKey)}});
-  const Tenure tenure = tenure_of(with_patches(matrix_in(seen.reads[1], seen.single(2)), patches_of(job)),
-                                  settings, time_for_expiry_s());
+  const Matrix root = in_upload(matrix_in(seen.reads[1], seen.single(2)), upload_of(job.matrix()));
+  const Tenure tenure = tenure_of(with_patches(root, patches_of(job)), settings, time_for_expiry_s());
   return tenure.stored || seen.single(0).value != kMatricesAgree ? Retention::cache : Retention::drop;
 }
 

@@ -36,6 +36,6 @@ void release_buckets(KeyValue& etcd, const std::vector<std::string>& buckets);
 // Fails, so that everything is kept, until this worker has joined a generation.
 // An answer that asks for more than `confirm_from` does is only a hint, which spares the voters a write.
 Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const Settings& settings,
-                               Retention confirm_from = Retention::keep_copies);
+                               Retention confirm_from = Retention::held_cache);
 
 }  // namespace farsolve::control

@@ -18,6 +18,10 @@ bool is_waiting_for_it(const pb::MatrixUse& use, const Settings& settings, doubl
                                                   time_s - use.awaited_since_s() <= settings.upload_expiry_s);
 }
 
+double without_outage(double time_s, std::optional<double> served_at_s) {
+  return served_at_s ? std::min(time_s, *served_at_s + kLeastOutageS) : time_s;
+}
+
 Index workers_to_spare(pb::Durability durability, Index minority) {
   if (durability == pb::PARITY) return std::clamp<Index>(minority, 1, kMostErasersListed);
   return durability == pb::TWO_SITES ? 1 : 0;
@@ -38,14 +42,18 @@ std::string name_of_entries(const pb::StoredMatrix& matrix) {
                      matrix.computed().parameter());
 }
 
+bool still_holds(double until_s, std::optional<double> served_at_s, double time_s) {
+  return until_s > without_outage(time_s, served_at_s);
+}
+
 Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s) {
-  if (matrix.served_at_s) time_s = std::min(time_s, *matrix.served_at_s + kLeastOutageS);
   const bool whole = matrix.record && matrix.record->state() == pb::Matrix::WHOLE;
   Tenure tenure{.unreadable = whole && matrix.record->unreadable()};
+  bool is_cached = false;
   for (const auto& [job, use] : matrix.uses) {
     const double until_s = use.since_s() + (use.caches() ? settings.cache_retention_s : use.pinned_for_s());
-    const bool in_time = until_s > std::max(time_s, use.since_s());
-    const bool waits = is_waiting_for_it(use, settings, time_s);
+    const bool in_time = until_s > use.since_s() && still_holds(until_s, matrix.served_at_s, time_s);
+    const bool waits = is_waiting_for_it(use, settings, without_outage(time_s, matrix.served_at_s));
     const bool pins = use.pinned_for_s() > 0 && (in_time || waits);
     const bool will_ask_again = use.phase() == pb::MatrixUse::WITHOUT_ROOM;
 
@@ -55,10 +63,12 @@ Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s) 
       asked = use.needs() == pb::PARITY ? Retention::keep : Retention::keep_copies;
     tenure.retention = std::min(tenure.retention, asked);
     if (!whole) continue;
+    is_cached |= asked == Retention::cache && !will_ask_again;
     tenure.stored |= waits || in_time || use.held() || will_ask_again;
     tenure.pinned |= pins && !will_ask_again;
     if (in_time) tenure.kept_until_s = std::max(tenure.kept_until_s.value_or(until_s), until_s);
   }
+  if (is_cached && tenure.retention == Retention::keep_copies) tenure.retention = Retention::held_cache;
   require(!tenure.stored || tenure.retention != Retention::drop, "a matrix that is shown as stored is kept");
   require(!tenure.pinned || tenure.is_held(), "a pinned matrix cannot be evicted");
   return tenure;
@@ -70,10 +80,26 @@ Matrix in_upload(Matrix matrix, std::uint64_t upload) {
   std::erase_if(matrix.uses, [&](const auto& use) {
     return use.second.has_upload() ? use.second.upload() != upload : !is_on_record;
   });
-  if (!is_on_record)
-    matrix.record.emplace().set_state(matrix.evicted_patches.contains(upload) ? pb::Matrix::EVICTED
-                                                                              : pb::Matrix::WHOLE);
+  if (is_on_record) return matrix;
+  pb::Matrix other;
+  other.set_id(matrix.record->id());
+  other.mutable_stored()->set_bucket(bucket_name("matrix", other.id(), upload));
+  other.set_state(matrix.evicted_patches.contains(upload) ? pb::Matrix::EVICTED : pb::Matrix::WHOLE);
+  other.set_unreadable(matrix.unreadable_patches.contains(upload));
+  matrix.record = other;
   return matrix;
+}
+
+Matrix in_recorded_upload(const Matrix& matrix) {
+  return matrix.record ? in_upload(matrix, upload_of(matrix.record->stored())) : matrix;
+}
+
+std::set<std::uint64_t> uploads_of(const Matrix& matrix) {
+  std::set<std::uint64_t> uploads{matrix.record ? upload_of(matrix.record->stored()) : 0};
+  for (const auto& [job, use] : matrix.uses) {
+    if (matrix.record && use.has_upload()) uploads.insert(use.upload());
+  }
+  return uploads;
 }
 
 std::uint64_t upload_of(const pb::StoredMatrix& matrix) {
@@ -88,6 +114,11 @@ Matrix with_patches(Matrix root, std::span<const std::uint64_t> patches) {
       listed += listed < patches.size() && patch == patches[listed];
     return listed < patches.size();
   });
+  // A patch lies on one upload.
+  if (!root.uses.empty() && root.uses.begin()->second.has_upload()) {
+    const std::uint64_t upload = root.uses.begin()->second.upload();
+    root = in_upload(std::move(root), upload);
+  }
   const auto is_evicted = [&](std::uint64_t patch) { return root.evicted_patches.contains(patch); };
   if (root.record && std::ranges::any_of(patches, is_evicted)) root.record->set_state(pb::Matrix::EVICTED);
   const auto is_unreadable = [&](std::uint64_t patch) { return root.unreadable_patches.contains(patch); };
@@ -96,6 +127,13 @@ Matrix with_patches(Matrix root, std::span<const std::uint64_t> patches) {
 }
 
 double time_for_expiry_s() { return this_runtime().confirmed_time_s(); }
+
+pb::Matrix with_loss_in_doubt(pb::Matrix record) {
+  record.set_state(pb::Matrix::WHOLE), record.set_unreadable(true);
+  record.set_durability(pb::ONE_COPY), record.clear_erased_by();
+  record.set_home_copies_erased(true);
+  return record;
+}
 
 std::optional<pb::Matrix> after_erasure(pb::Matrix record, const std::string& worker, Portion portion,
                                         Index minority) {

@@ -21,6 +21,7 @@
 //  4. A worker erases pieces only after the record says so, or once the time of every use is over.
 //  5. A record is whole only if what it lets workers erase leaves every part readable.
 //  6. Time ends a use only while the cluster serves, and never frees a matrix that a program holds.
+//  7. A use only adds to what the others ask.
 // So if a stored matrix lacks a part, that part is on a silent disk or was lost. It was not evicted.
 //
 // A patched matrix has no record. Its jobs use the root, and their uses list the patches. So a patch stays as
@@ -58,9 +59,13 @@ struct Tenure {
 
 Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s);
 
-// What they say of one upload. An import can bring jobs on another upload of the same id, and the record is
-// then that of whichever was checked last. The other is taken to be whole.
+// What they say of one upload. A restore or an import can bring jobs on another upload of the same id, and
+// the record is then that of whichever was checked last. The other has only the marks that a patch has. So
+// every judgement begins with this.
 Matrix in_upload(Matrix matrix, std::uint64_t upload);
+Matrix in_recorded_upload(const Matrix& matrix);
+// Nearly always only one.
+std::set<std::uint64_t> uploads_of(const Matrix& matrix);
 std::uint64_t upload_of(const pb::StoredMatrix& matrix);
 
 // What the root's record and uses say of the matrix with all of these patches. A later job does not keep
@@ -70,6 +75,11 @@ Matrix with_patches(Matrix root, std::span<const std::uint64_t> patches);
 // The time by which a matrix's time is over. The cluster's clock may have come from one machine that started
 // with a wrong one, so this machine's must agree.
 double time_for_expiry_s();
+// Whether a pin or a cache that lasts `until_s` still holds. Its time stands still during an outage.
+bool still_holds(double until_s, std::optional<double> served_at_s, double time_s);
+
+// Only a look at its parts can tell whether it is whole.
+pb::Matrix with_loss_in_doubt(pb::Matrix record);
 
 // The record that lets `worker` erase that portion of its pieces. None if the spares are not worth the loss
 // of the matrix. `minority` is how many workers parity can spare.

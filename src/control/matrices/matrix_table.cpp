@@ -49,18 +49,16 @@ std::string eviction_key(const std::string& id, std::uint64_t patch) {
   return key_of(id, kEvicted) + std::to_string(patch);
 }
 
+std::string gap_key(const std::string& id, std::uint64_t patch) {
+  return key_of(id, kUnreadable) + std::to_string(patch);
+}
+
 std::string use_key(const std::string& id, const std::string& job_id) { return key_of(id, kUse) + job_id; }
 
 void put_use(const std::string& id, const std::string& job_id, const pb::MatrixUse& use,
              Transaction& transaction) {
   transaction.puts.push_back({use_key(id, job_id), encode(use)});
   transaction.puts.push_back({key_of(id, kUsed), ""});
-}
-
-std::optional<double> served_at_in(const Entry& entry) {
-  double time_s = 0;
-  std::from_chars(entry.value.data(), entry.value.data() + entry.value.size(), time_s);
-  return time_s > 0 ? std::optional(time_s) : std::nullopt;
 }
 
 SeenMatrix matrix_in(const std::vector<Entry>& entries, const Entry& served_at) {
@@ -166,13 +164,14 @@ bool MatrixTable::record_look(const std::string& id, const SeenMatrix& seen, Gap
                               const Settings& settings) {
   pb::Matrix found = seen.record.value();
   found.set_unreadable(gaps != Gaps::none);
-  if (gaps == Gaps::on_all_workers && !tenure_of(seen, settings, time_for_expiry_s()).is_held())
+  if (gaps == Gaps::on_all_workers &&
+      !tenure_of(in_recorded_upload(seen), settings, time_for_expiry_s()).is_held())
     found.set_state(pb::Matrix::LOST), probe("control.matrix_lost");
   return encode(found) == encode(*seen.record) || lessen(id, seen, found);
 }
 
 void MatrixTable::record_look_at_patch(const std::string& id, std::uint64_t patch, bool has_gaps) {
-  const std::string key = key_of(id, kUnreadable) + std::to_string(patch);
+  const std::string key = gap_key(id, patch);
   etcd_.commit(has_gaps ? Transaction{.puts = {{key, ""}}} : Transaction{.erasures = {KeyRange::only(key)}})
       .value();
 }
@@ -204,8 +203,9 @@ bool MatrixTable::lessen(const std::string& id, const SeenMatrix& seen, const pb
   Transaction write{.conditions = is_unchanged(id, seen), .puts = {{record_key(id), encode(less)}}};
   // The record may come to be that of another upload.
   const std::uint64_t upload = upload_of(less.stored());
-  if (less.state() != pb::Matrix::WHOLE && in_upload(seen, upload).uses.size() < seen.uses.size())
-    write.puts.push_back({eviction_key(id, upload), ""});
+  if (less.state() != pb::Matrix::WHOLE) write.puts.push_back({eviction_key(id, upload), ""});
+  less.unreadable() ? write.puts.push_back({gap_key(id, upload), ""})
+                    : write.erasures.push_back(KeyRange::only(gap_key(id, upload)));
   return etcd_.commit(write)->held;
 }
 

@@ -237,10 +237,12 @@ void Generations::keep_saving(Seconds interval) {
   }
 }
 
-void Generations::note_service() {
-  const double now_s = this_runtime().confirmed_time_s();
-  pb::Standing& own = file_.get();
-  if (current() != 0 && std::abs(now_s - own.served_at_s()) > kServiceNotedEveryS) own.set_served_at_s(now_s);
+bool Generations::has_old_time_of_service() {
+  return std::abs(this_runtime().confirmed_time_s() - file_.get().served_at_s()) > kServiceNotedEveryS;
+}
+
+void Generations::note_service(double served_at_s) {
+  if (current() != 0 && served_at_s > 0) file_.get().set_served_at_s(served_at_s);
 }
 
 Status Generations::anchor(const std::string& key, const std::function<bool(const Entry&)>& is_decided,

@@ -69,8 +69,9 @@ class Generations {
   [[noreturn]] void keep_saving(Seconds interval);
   // Whether a recovery has given up disks that an import may yet bring back.
   bool has_unread_disks() { return !file_.get().root().unread_disks().empty(); }
-  // The cluster serves now. See Standing.served_at_s.
-  void note_service();
+  // See Standing.served_at_s.
+  bool has_old_time_of_service();
+  void note_service(double served_at_s);
 
   // These never wait.
   Ballot current() const { return fence_.ballot; }  // or 0

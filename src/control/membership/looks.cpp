@@ -103,6 +103,9 @@ void Membership::State::look() {
   std::vector<Read> reads{{KeyRange::only(kBeats.key(role_.holder()))}, {kCluster.all()}};
   const bool asks_for_jobs = !joined;
   if (asks_for_jobs) reads.push_back({kJobs.all(), 1});
+  // The voters' own, since an outage lasts until the pins have been made longer by it.
+  const bool asks_for_service = joined && has_pins_ && history.has_old_time_of_service();
+  if (asks_for_service) reads.push_back({KeyRange::only(kServedAtKey)});
   Outcome seen = urgent ? Outcome() : peek_cheaply(reads);
   const bool hint = seen.revision > seen_to_ && seen.cluster == seen_cluster_;
   if (!hint) note_confirmed(seen = write_heartbeat(reads));
@@ -129,7 +132,8 @@ void Membership::State::look() {
   if (!joined && role_.inherited()) leave_inherited_role();
   stay_listed(asks_for_jobs && !seen.reads[reads.size() - 1].empty());
   seen_to_ = std::max(seen_to_, compete(reported));
-  if (joined && entry_at(kPinsKey, cluster).modified != 0) history.note_service();
+  has_pins_ = entry_at(kPinsKey, cluster).modified != 0;
+  if (asks_for_service) history.note_service(served_at_in(seen.single(reads.size() - 1)).value_or(0));
 }
 
 // One voter's word will do while it repeats what the others have confirmed. The revision, the heartbeat and

@@ -132,6 +132,7 @@ class Membership::State {
   std::optional<Error> awaited_upgrade_;
   std::optional<Error> kept_out_;  // since its site would be too large
   bool site_is_dropped_ = false;
+  bool has_pins_ = false;
   bool format_is_ours_ = false;
   Scope scope_;
 };

@@ -22,6 +22,7 @@ struct BucketName {
 // What the job table says of a bucket. The earlier, the more it asks.
 enum class Retention {
   keep,         // irreplaceable: repaired, never evicted
+  held_cache,   // never evicted; gets its copies back, and its parity if a cache would
   keep_copies,  // the same, but repair makes no parity: its sender is still there
   cache,        // gets only its copies back; evicted, oldest first, when disks are short
   drop,

@@ -58,7 +58,8 @@ HttpReply Api::save_jobs(const HttpRequest& request) {
 
 HttpReply Api::save_matrix_blocks(const HttpRequest& request) {
   const pb::Job job = worker_.table().get(parameter(request, "id")).value();
-  if (!holds_matrix(job, 0)) throw Failure(error(Code::not_found, "it holds no matrix"));
+  // A pin may have run out since it was listed.
+  if (!holds_matrix(job, /*served_at_s=*/0.0)) throw Failure(error(Code::not_found, "it holds no matrix"));
   return reply_with_message(save_matrix(worker_.store(), job));
 }
 
@@ -74,6 +75,11 @@ HttpReply Api::restore_users(const HttpRequest& request) {
   std::vector<std::string> added;
   const auto edit = [&](pb::Accounts& accounts) {
     request.check_client_waits();
+    // The client has found that an earlier backup brought this user, whom this one knows as removed.
+    const auto again = std::ranges::find(accounts.users(), parameter(request, "removed"), &pb::User::name);
+    if (again != accounts.users().end() && again->tokens().empty() &&
+        std::ranges::count(saved.former_names(), again->name()) > 0)
+      control::remove_user(accounts, std::string(again->name()));
     added = control::import_users(accounts, saved);
     control::import_former_names(accounts, saved);
   };

@@ -18,18 +18,40 @@ bool is_promised(const pb::Job& job) {
   return control::has_ended(job.state()) || control::is_acknowledged(job);
 }
 
-pb::SavedJobs saved(const std::vector<pb::Job>& jobs, Records& records, bool with_pinned, double time_s) {
+// It is read before the jobs, since their pins are made longer before the time of service moves on.
+struct Moment {
+  explicit Moment(control::JobTable& table) : served_at_s(table.matrices().served_at()) {}
+
+  // From which a pin's time left counts.
+  double of_pins_s() const {
+    return served_at_s && time_s > *served_at_s + control::kLeastOutageS ? *served_at_s : time_s;
+  }
+
+  const double time_s = control::time_for_expiry_s();
+  const std::optional<double> served_at_s;
+};
+
+// A pin that is being checked may be of a matrix that is gone. Then `status` says so too.
+bool may_be_gone(control::JobTable& table, const pb::Job& job) {
+  if (!job.pin().unchecked()) return false;
+  const auto record = control::as_used_by(job, table.matrices().get(control::matrix_id_of(job))).record;
+  return !record || record->state() != pb::Matrix::WHOLE || record->unreadable();
+}
+
+pb::SavedJobs saved(const std::vector<pb::Job>& jobs, control::JobTable& table, Records& records,
+                    bool with_pinned, const Moment& moment) {
   for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) { records.secure(jobs[i]).value(); }).value();
   pb::SavedJobs page;
-  page.set_time_s(time_s);
+  page.set_time_s(moment.time_s);
   for (const pb::Job& job : jobs) {
     pb::SavedJob& one = *page.add_jobs();
     pb::Job& record = *one.mutable_job() = record_of(job);
     control::remove_all_readers(record);
     if (job.has_pin()) *record.mutable_pin() = job.pin();
     one.set_format(least_format(record));
-    one.set_saved_at_s(time_s);
-    one.set_with_matrix(holds_matrix(job, time_s) && (with_pinned || !control::has_ended(job.state())));
+    one.set_saved_at_s(moment.of_pins_s());
+    one.set_with_matrix((with_pinned || !control::has_ended(job.state())) &&
+                        holds_matrix(job, moment.served_at_s) && !may_be_gone(table, job));
     for (const pb::Blob& blob : blobs_of(job)) {
       for (const store::BlockId& block : blocks_of(blob)) *one.add_blocks() = saved_block(block);
     }
@@ -49,10 +71,11 @@ std::vector<pb::Blob> blobs_of(const pb::Job& job) {
   return blobs;
 }
 
-bool holds_matrix(const pb::Job& job, double time_s) {
+bool holds_matrix(const pb::Job& job, std::optional<double> served_at_s) {
   if (!control::is_acknowledged(job) || job.state() == pb::DELETED) return false;
   return !control::has_ended(job.state()) ||
-         (control::pins_matrix(job) && !job.pin().unchecked() && control::pinned_until_s(job) > time_s);
+         (control::pins_matrix(job) &&
+          control::still_holds(control::pinned_until_s(job), served_at_s, control::time_for_expiry_s()));
 }
 
 std::vector<std::string> buckets_of(const pb::StoredMatrix& matrix) {
@@ -113,18 +136,18 @@ pb::SavedBlock saved_block(const store::BlockId& block) {
 
 pb::SavedJobs save_jobs_after(control::JobTable& table, Records& records, const std::string& id,
                               bool with_pinned) {
-  const double time_s = control::time_for_expiry_s();
+  const Moment moment(table);
   const std::vector<pb::Job> jobs = table.list_after(id, kJobsPerPage, is_promised).value();
-  pb::SavedJobs page = saved(jobs, records, with_pinned, time_s);
+  pb::SavedJobs page = saved(jobs, table, records, with_pinned, moment);
   if (std::ssize(jobs) == kJobsPerPage) page.set_next(jobs.back().id());
   return page;
 }
 
 pb::SavedJobs save_job(control::JobTable& table, Records& records, const std::string& id, bool with_pinned) {
-  const double time_s = control::time_for_expiry_s();
+  const Moment moment(table);
   std::vector<pb::Job> jobs{table.get(id).value()};
   std::erase_if(jobs, std::not_fn(is_promised));
-  return saved(jobs, records, with_pinned, time_s);
+  return saved(jobs, table, records, with_pinned, moment);
 }
 
 pb::SavedBlocks save_matrix(store::Store& store, const pb::Job& job) {

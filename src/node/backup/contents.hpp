@@ -12,8 +12,8 @@ namespace farsolve::node {
 
 // Its x and its b, as far as the cluster keeps them.
 std::vector<pb::Blob> blobs_of(const pb::Job& job);
-// It is acknowledged, and has not ended or pins the matrix.
-bool holds_matrix(const pb::Job& job, double time_s);
+// It is acknowledged, and has not ended or has a pin that holds. See control::kServedAtKey.
+bool holds_matrix(const pb::Job& job, std::optional<double> served_at_s);
 // Those of the matrix, its manifest and its patches.
 std::vector<std::string> buckets_of(const pb::StoredMatrix& matrix);
 

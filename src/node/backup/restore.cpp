@@ -2,12 +2,13 @@
 
 #include "control/jobs/job_record.hpp"
 #include "control/jobs/lifecycle.hpp"
-#include "control/jobs/pins.hpp"
+#include "control/jobs/matrix_findings.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/readers.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/job_id.hpp"
 #include "core/validation.hpp"
+#include "node/backup/coming_back.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/import.hpp"
 #include "node/saving/stored_input.hpp"
@@ -45,31 +46,16 @@ void check_saved_job(const pb::SavedJob& saved, const Directory& directory) {
   for (const std::string& bucket : buckets_of(job.matrix())) check_bucket(bucket);
 }
 
-// Without what was true only of the workers that it had.
-pb::Job as_it_comes_back(const pb::SavedJob& saved) {
-  pb::Job job = saved.job();
-  control::remove_all_readers(job);
-  job.clear_recorded_state();
-  for (pb::Attempt& attempt : *job.mutable_attempts()) attempt.clear_saved_factors();
-  if (!control::has_ended(job.state())) {
-    job.clear_affinity(), job.clear_allocation(), job.clear_low_rank_allocation(), job.clear_reserved_for();
-    job.mutable_matrix()->clear_kept_at_site();
-  } else if (saved.with_matrix()) {
-    control::make_up_for_outage_so_far(job, saved.saved_at_s());
-  } else if (job.state() != pb::DELETED) {
-    job.clear_pin();
-    job.mutable_options()->set_keep_s(0);
-  }
-  return job;
-}
-
 Restored::Outcome judge(const pb::Job& job, const std::optional<pb::Job>& own, bool has_new_owner) {
-  const bool is_spent = job.state() == pb::DELETED || job.input_digest().empty();
-  if (!own) return !has_new_owner ? Restored::ADDED : is_spent ? Restored::KNOWN : Restored::SET_ASIDE;
-  if (!control::has_ended(own->state()) && !control::is_acknowledged(*own)) return Restored::ID_IN_USE;
-  if (control::continues(*own, job)) return own->state() == pb::DELETED ? Restored::DELETED : Restored::KNOWN;
-  if (is_spent) return Restored::KNOWN;
-  return only_adds_to(*own, job) ? Restored::ADDED : Restored::SET_ASIDE;
+  if (own && !control::has_ended(own->state()) && !control::is_acknowledged(*own)) return Restored::ID_IN_USE;
+  switch (fate_of(job, own ? &*own : nullptr, has_new_owner)) {
+    case Fate::known:
+      return own->state() == pb::DELETED ? Restored::DELETED : Restored::KNOWN;
+    case Fate::added:
+      return Restored::ADDED;
+    default:
+      return is_spent(job) ? Restored::KNOWN : Restored::SET_ASIDE;
+  }
 }
 
 class JobRestore : RestoreServices {
@@ -89,13 +75,21 @@ class JobRestore : RestoreServices {
     }
     Restored reply;
     reply.set_id(job_.id());
-    if (outcome == Restored::ADDED || (outcome == Restored::KNOWN && own)) {
+    const bool is_known = outcome == Restored::KNOWN && own;
+    const bool changes_pin = is_known && merge_saved_pin(*own, saved_);
+    if (outcome == Restored::ADDED || is_known) {
       find_missing_blocks(outcome == Restored::ADDED ? job_ : *own, reply);
       if (!reply.wanted().empty()) return reply;
     }
     if (outcome == Restored::ADDED && !(own = enter(own))) outcome = Restored::ID_IN_USE;
-    if (own && outcome != Restored::ID_IN_USE) put_on_record(*own);
+    if (changes_pin) own = enter_pin();
+    if (own && outcome != Restored::ID_IN_USE) {
+      if (has_matrix_) control::record_as_whole(table.etcd(), *own);
+      put_on_record(*own, /*is_new=*/outcome == Restored::ADDED);
+    }
     if (!held_.empty()) control::release_buckets(table.etcd(), held_);
+    for (const std::string& bucket : changes_pin ? buckets_of(own->matrix()) : std::vector<std::string>())
+      store.reconsider(bucket);
     const bool is_there = outcome == Restored::ADDED || outcome == Restored::KNOWN;
     reply.set_outcome(is_rival && is_there ? Restored::SET_ASIDE : outcome);
     return reply;
@@ -113,7 +107,7 @@ class JobRestore : RestoreServices {
     std::erase_if(blobs, [&, in_backup = blobs_of(job_)](const pb::Blob& blob) {
       return std::ranges::none_of(in_backup, [&](const pb::Blob& one) { return control::same(one, blob); });
     });
-    const bool with_matrix = saved_.with_matrix() && holds_matrix(job, control::time_for_expiry_s()) &&
+    const bool with_matrix = saved_.with_matrix() && holds_matrix(job, table.matrices().served_at()) &&
                              buckets_of(job.matrix()) == buckets_of(job_.matrix());
     has_matrix_ = with_matrix;
     if (with_matrix) held_ = buckets_of(job.matrix());
@@ -145,28 +139,43 @@ class JobRestore : RestoreServices {
 
   // Nothing if the id is bound to other data, which was lost before its acknowledgement.
   std::optional<pb::Job> enter(const std::optional<pb::Job>& judged) {
+    if (has_matrix_) control::record_as_whole(table.etcd(), job_);
+    const auto note_absence = [&] {
+      if (!has_matrix_ && !judged && control::awaits_acknowledgement(job_))
+        control::record_as_absent(table.etcd(), job_);
+    };
+    note_absence();
     const auto entered = control::rewrite_job(table.etcd(), job_.id(), {}, [&](control::Draft& draft) {
       if (judge(job_, draft.job, false) != Restored::ADDED || draft.job.has_value() != judged.has_value())
         throw Failure(error(Code::fenced, "the id {} has just changed", job_.id()));
-      pb::Job job = job_;
-      if (const auto& own = draft.job) {
-        // Its readers and its matrix stay as the cluster has them.
-        job.set_subject(own->subject());
-        *job.mutable_shared_with() = own->shared_with();
-        if (!has_matrix_) *job.mutable_options() = own->options();
-        if (own->has_pin()) *job.mutable_pin() = own->pin();
-        job.set_epoch(std::max(job.epoch(), own->epoch()));
-      }
       draft.overrules = draft.job.has_value();
       draft.has_seen_matrix = has_matrix_;
-      draft.job = std::move(job);
+      draft.job = draft.job ? in_place_of(*draft.job, job_, has_matrix_) : job_;
     });
+    if (entered) note_absence();  // a record without uses may have been forgotten in between
     return !entered && entered.error().code == Code::conflict ? std::nullopt : std::optional(entered.value());
   }
 
-  void put_on_record(const pb::Job& job) {
-    records.secure(job).value();
-    if (job.has_pin()) records.secure_shares(job.id(), [](const pb::Job&) { return true; }).value();
+  // Past the quota too, and whoever's the numbers are: it is no new pin.
+  pb::Job enter_pin() {
+    const auto add = [&](control::Draft& draft) {
+      pb::Job& own = control::existing(draft, job_.id());
+      if (has_matrix_ || !saved_.with_matrix()) draft.overrules = merge_saved_pin(own, saved_);
+    };
+    return control::rewrite_job(table.etcd(), job_.id(), {}, add).value();
+  }
+
+  // Whatever took a job's blocks may have taken its records too.
+  void put_on_record(const pb::Job& job, bool is_new) {
+    const auto record = is_new ? std::nullopt : record_on_file(job);
+    const auto blocks = record ? store.inventory(record->bucket).value() : std::vector<store::Holding>();
+    const auto lacks = [&](Index index) {
+      return std::ranges::none_of(blocks,
+                                  [&](const store::Holding& block) { return block.id.index == index; });
+    };
+    (record && lacks(record->index) ? records.secure_again(job) : records.secure(job)).value();
+    if (job.has_pin() || (control::has_any_reader(job) && lacks(kSharesIndex)))
+      records.secure_shares(job.id(), [](const pb::Job&) { return true; }).value();
   }
 
   const pb::SavedJob& saved_;

@@ -5,6 +5,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/jobs/pins.hpp"
+#include "control/jobs/provisional.hpp"
 #include "control/jobs/readers.hpp"
 #include "core/api/job_id.hpp"
 #include "core/probe.hpp"
@@ -15,9 +16,6 @@ namespace {
 using control::continues;
 
 constexpr Index kBlocksAtOnce = 4;
-constexpr std::size_t kLongestStem = 80;  // of a new id
-constexpr std::string_view kMark = ".imported-";
-constexpr std::size_t kBytesAfterMark = 4;
 constexpr auto kEver = std::numeric_limits<std::uint64_t>::max();
 
 // The last record of each job that these tell of.
@@ -36,19 +34,6 @@ std::vector<pb::Job> ends_of_chains(std::span<StoredRecord> records) {
   return ends;
 }
 
-// The same numbers may have been submitted again, once the id was free.
-bool is_same_job(const pb::Job& one, const pb::Job& other) {
-  return one.timing().created_at_s() == other.timing().created_at_s();
-}
-
-// The same at every import.
-std::string new_id_of(const pb::Job& rival) {
-  std::string stem = rival.id().substr(0, kLongestStem);
-  std::ranges::replace(stem, '/', '.');
-  const Digest digest = sha256(rival.id() + rival.input_digest() + rival.result_sha256());
-  return fmt::format("{}{}{}", stem, kMark, to_hex(digest.substr(0, kBytesAfterMark)));
-}
-
 // Of the job's shares.
 const StoredRecord* latest_before(std::uint64_t revision, std::span<const StoredRecord> records,
                                   const pb::Job& job) {
@@ -61,20 +46,17 @@ const StoredRecord* latest_before(std::uint64_t revision, std::span<const Stored
   return latest;
 }
 
-// The longer pin wins, since times of two histories do not order their changes. But a pin that the cluster
-// has given up since stays so.
-void merge_pin(pb::Job& shares, const pb::Job& job, const pb::Pin& imported) {
-  const double from_s =
-      control::has_ended(job.state()) ? job.timing().ended_at_s() : this_runtime().cluster_time_s();
-  const double until_s = shares.has_pin()             ? shares.pin().until_s()
-                         : job.options().keep_s() > 0 ? from_s + job.options().keep_s()
-                                                      : 0;
-  const double changed_at_s = shares.pin().changed_at_s();
-  if (imported.until_s() <= until_s || (until_s == 0 && changed_at_s > imported.changed_at_s())) return;
-  pb::Pin& own = *shares.mutable_pin();
-  own.set_until_s(imported.until_s());
-  own.set_held(own.held() || imported.held());
-  own.set_changed_at_s(std::max(changed_at_s, imported.changed_at_s()));
+// The record of its shares has the job's pin.
+pb::Job with_its_pin(pb::Job job, std::span<const StoredRecord> records) {
+  const StoredRecord* shares = latest_before(kEver, records, job);
+  if (shares && shares->job.has_pin() && control::has_ended(job.state()))
+    *job.mutable_pin() = shares->job.pin();
+  return job;
+}
+
+void merge_pin_into(pb::Job& shares, pb::Job job, const pb::Pin& imported) {
+  shares.has_pin() ? void(*job.mutable_pin() = shares.pin()) : job.clear_pin();
+  if (merge_pin(job, imported)) *shares.mutable_pin() = job.pin();
 }
 
 // Nobody could use or renew an imported pin since its workers last served.
@@ -86,12 +68,6 @@ double end_without_absence_s(pb::Job job, const pb::Pin& pin, double served_at_s
 
 }  // namespace
 
-bool only_adds_to(const pb::Job& own, const pb::Job& imported) {
-  const bool takes_nothing =
-      imported.state() == pb::QUEUED || imported.state() == pb::SOLVED || imported.state() == own.state();
-  return takes_nothing && is_same_job(own, imported) && continues(imported, own);
-}
-
 std::vector<store::BlockId> blocks_of(const pb::Blob& blob) {
   std::vector<store::BlockId> blocks;
   for (const Digest& digest : blob.digests())
@@ -99,32 +75,38 @@ std::vector<store::BlockId> blocks_of(const pb::Blob& blob) {
   return blocks;
 }
 
-// Its x and b would go with the job that has its old id. Its matrix stays for whichever job uses it.
-pb::Job as_kept_aside(pb::Job rival) {
-  rival.set_id(new_id_of(rival));
-  rival.set_user(kFirstAdmin);
-  rival.clear_group();
-  for (pb::Attempt& attempt : *rival.mutable_attempts()) attempt.clear_saved_factors();
-  const auto move = [&](pb::Blob& blob) {
-    if (const auto name = parse_bucket_name(blob.bucket()))
-      blob.set_bucket(bucket_name(name->kind, rival.id(), name->upload));
-  };
-  if (rival.has_result()) move(*rival.mutable_result());
-  if (rival.has_rhs()) move(*rival.mutable_rhs());
-  return rival;
-}
-
-bool is_id_of_imported_rival(const std::string& id) {
-  const std::size_t mark = id.rfind(kMark);
-  return mark != id.npos && id.size() == mark + kMark.size() + 2 * kBytesAfterMark &&
-         owner_of(id) == kFirstAdmin;
-}
-
 void Import::admit(std::vector<StoredRecord> unheard, const pb::Job* listed,
                    std::vector<StoredRecord>& counted) {
   auto job = admit_jobs(unheard, listed, counted);
   if (!job && listed) job = *listed;  // an open upload has readers too
-  if (job && job->state() != pb::DELETED) admit_shares(unheard, *job, counted);
+  if (!job || job->state() == pb::DELETED) return;
+  admit_shares(unheard, *job, counted);
+  admit_kept_matrix(unheard, *job, counted);
+}
+
+// The cluster may have the job from a backup without its matrix, and so without the pin of its options.
+void Import::admit_kept_matrix(std::span<StoredRecord> unheard, const pb::Job& job,
+                               std::vector<StoredRecord>& counted) {
+  if (!control::is_done(job) || job.has_pin() || job.options().keep_s() > 0) return;
+  const StoredRecord* ours = latest_before(kEver, counted, job);
+  if (ours && ours->job.has_pin()) return;
+  for (const pb::Job& imported : ends_of_chains(unheard)) {
+    if (!is_same_job(imported, job) || !control::is_done(imported) || imported.options().keep_s() <= 0 ||
+        with_its_pin(imported, unheard).has_pin())
+      continue;
+    // The new record overrules all that has ended a share, so it keeps only those that are not in doubt.
+    pb::Job shares = control::turned_to(ours ? ours->job : control::record_of_shares(job), job);
+    const auto listed = table_.find(job.id());
+    if (!ours || listed == table_.end() || ours->stamp.generation() < inheritance_.doubt.since())
+      control::remove_all_readers(shares);
+    for (const std::string& reader : control::readers_on_record(shares, job)) {
+      if (!control::has_reader(listed->second, reader)) control::remove_reader(shares, reader);
+    }
+    shares.mutable_pin()->set_until_s(end_without_absence_s(job, pin_of(imported), inheritance_.served_at_s));
+    shares.mutable_pin()->set_changed_at_s(imported.timing().ended_at_s());
+    std::erase_if(counted, is_of_shares);
+    return counted.push_back(write_record(store_, inheritance_, shares, kSharesIndex));
+  }
 }
 
 // Returns the job that has the id from now on. An open upload has not taken it.
@@ -138,17 +120,17 @@ std::optional<pb::Job> Import::admit_jobs(std::span<StoredRecord> unheard, const
   const bool has_new_owner = reused_names_.contains(owner_of(id));
   std::vector<pb::Job> rivals;
   for (const pb::Job& imported : ends_of_chains(unheard)) {
-    if ((own && continues(*own, imported)) || is_void(imported, unheard, own)) continue;
-    if (own ? only_adds_to(*own, imported) : !has_new_owner) {
+    pb::Job as_of_now = with_its_pin(imported, unheard);
+    if (inheritance_.served_at_s > 0) control::make_up_for_outage_so_far(as_of_now, inheritance_.served_at_s);
+    const Fate fate = fate_of(as_of_now, own ? &*own : nullptr, has_new_owner);
+    if (fate == Fate::known || is_void(imported, unheard, own)) continue;
+    if (fate == Fate::added) {
       std::ranges::copy_if(unheard, std::back_inserter(counted), [&](const StoredRecord& record) {
         return !is_of_shares(record) && continues(imported, record.job);
       });
       own = imported;
     } else if (own || imported.state() != pb::DELETED) {
-      rivals.push_back(imported);
-      const StoredRecord* shares = latest_before(kEver, unheard, imported);
-      if (shares && shares->job.has_pin() && control::has_ended(imported.state()))
-        *rivals.back().mutable_pin() = shares->job.pin();
+      rivals.push_back(with_its_pin(imported, unheard));
     }
   }
   if (!rivals.empty())
@@ -169,7 +151,7 @@ bool Import::is_void(const pb::Job& job, std::span<const StoredRecord> unheard,
   };
   const bool is_solved = job.state() == pb::SOLVED;
   if (std::ranges::any_of(unheard, is_brought) &&
-      !(is_solved && own && !control::has_ended(own->state()) && only_adds_to(*own, job)))
+      !(is_solved && own && !control::has_ended(own->state()) && fate_of(job, &*own, false) == Fate::added))
     return false;
   if (!is_solved && control::has_ended(job.state())) return true;
   const pb::Blob& data = is_solved ? job.result() : job.rhs();
@@ -186,12 +168,13 @@ bool Import::is_readable(const pb::Blob& blob) {
 
 // The coordinator's next look finds out whether the imported disks have their parts.
 void Import::doubt_lost_matrices() {
-  for (auto [id, matrix] : control::MatrixTable(inheritance_.etcd).list()) {
+  for (const auto& [id, matrix] : control::MatrixTable(inheritance_.etcd).list()) {
     if (!matrix.record || matrix.record->state() != pb::Matrix::LOST) continue;
-    matrix.record->set_state(pb::Matrix::WHOLE), matrix.record->set_unreadable(true);
-    matrix.record->set_durability(pb::ONE_COPY), matrix.record->clear_erased_by();
-    matrix.record->set_home_copies_erased(true);
-    inheritance_.etcd.commit({.puts = {{control::record_key(id), control::encode(*matrix.record)}}}).value();
+    const std::string record = control::encode(control::with_loss_in_doubt(*matrix.record));
+    const std::string mark = control::eviction_key(id, control::upload_of(matrix.record->stored()));
+    inheritance_.etcd
+        .commit({.puts = {{control::record_key(id), record}}, .erasures = {control::KeyRange::only(mark)}})
+        .value();
   }
 }
 
@@ -235,7 +218,7 @@ void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& 
   if (listed != table_.end() && control::has_ended(listed->second.state()) &&
       pin.changed_at_s() > (parted_at ? parted_at->job.pin().changed_at_s() : 0))
     pin.set_until_s(end_without_absence_s(job, pin, inheritance_.served_at_s));
-  merge_pin(merged, job, pin);
+  merge_pin_into(merged, job, pin);
   for (const StoredRecord& record : theirs) {
     const StoredRecord* common = latest_before(record.stamp.revision(), known, job);
     for (const std::string& reader : control::readers_on_record(merged, job)) {
@@ -260,8 +243,8 @@ std::vector<StoredRecord> Import::set_rivals_aside() {
   for (Conflict& conflict : conflicts_) {
     probe("node.records_conflict");
     for (const pb::Job& rival : conflict.overruled) {
-      if (rival.state() == pb::DELETED || rival.input_digest().empty()) continue;
-      const std::string id = new_id_of(rival);
+      if (is_spent(rival)) continue;
+      const std::string id = as_kept_aside(rival).id();
       if (!is_taken(id)) {
         const auto copy = copy_of(rival);
         if (!copy) continue;

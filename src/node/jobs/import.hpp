@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "node/jobs/merge.hpp"
 #include "node/jobs/restoration.hpp"
 
 namespace farsolve::node {
@@ -11,19 +12,9 @@ StoredRecord write_record(store::Store& store, const control::Inheritance& inher
                           Index index);
 
 std::vector<store::BlockId> blocks_of(const pb::Blob& blob);
-// Whether the imported record may take the place of the cluster's own.
-bool only_adds_to(const pb::Job& own, const pb::Job& imported);
-// Under a new id of the first admin's, to whose buckets its x and b have yet to be copied.
-pb::Job as_kept_aside(pb::Job rival);
-bool is_id_of_imported_rival(const std::string& id);
 
-// What `recover --import` makes of the records that no root lists. The invariants:
-//
-// 1. It adds what the cluster lacks: a job under a free id, or the acknowledgement or x of a job that it has.
-// 2. It changes no other job. A rival for an id is reported, and is kept as the first admin's, under a new
-// id.
-//    So is the job of a removed user whose name has gone to another.
-// 3. It gives nobody access. It ends the shares that those records have ended.
+// What `recover --import` makes of the records that no root lists. The rules of merge.hpp hold, and a rival
+// for an id is reported. It gives nobody access, and ends the shares that those records have ended.
 //
 // What it writes counts only if the founding succeeds. Calls wait in a fiber, and throw Failure.
 class Import {
@@ -47,6 +38,8 @@ class Import {
                                     std::vector<StoredRecord>& counted);
   void admit_shares(std::span<const StoredRecord> unheard, const pb::Job& job,
                     std::vector<StoredRecord>& counted);
+  void admit_kept_matrix(std::span<StoredRecord> unheard, const pb::Job& job,
+                         std::vector<StoredRecord>& counted);
   bool is_void(const pb::Job& job, std::span<const StoredRecord> unheard, const std::optional<pb::Job>& own);
   bool is_readable(const pb::Blob& blob);
   std::optional<pb::Job> copy_of(const pb::Job& rival);

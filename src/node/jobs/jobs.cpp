@@ -117,7 +117,8 @@ Result<control::SeenMatrix> Jobs::confirmed_matrix(const std::string& id) {
 
 Status Jobs::check_matrix_is_stored(const pb::Job& job, const control::Matrix& matrix) const {
   if (tenure(job, matrix).stored) return {};
-  const pb::Matrix::State state = matrix.record ? matrix.record->state() : pb::Matrix::WHOLE;
+  const auto record = in_upload(matrix, control::upload_of(job.matrix())).record;
+  const pb::Matrix::State state = record ? record->state() : pb::Matrix::WHOLE;
   return error(Code::not_found,
                "the matrix of job {} has been evicted from the store, since {}; submit it again with A.npy",
                job.id(),

@@ -65,6 +65,26 @@ void look_at_patches(control::JobTable& table, store::Store& store, const std::v
   }
 }
 
+// Of the same id as the one on record. Only their jobs know their sizes.
+void look_at_other_uploads(control::JobTable& table, store::Store& store, const std::vector<Member>& workers,
+                           const std::string& id, const control::Matrix& all, const Settings& settings) {
+  for (const std::uint64_t upload : uploads_of(all)) {
+    if (!all.record || upload == control::upload_of(all.record->stored())) continue;
+    const control::Matrix matrix = in_upload(all, upload);
+    if (!tenure_of(matrix, settings, control::time_for_expiry_s()).stored) continue;
+    for (const auto& [job_id, use] : matrix.uses) {
+      const auto job = table.peek(job_id);
+      const auto record =
+          !job && job.error().code == Code::not_found ? std::nullopt : control::record_by(job.value());
+      if (!record) continue;
+      const bool has_them = has_gaps(*record, store, names_of_the_live(workers));
+      if (has_them != matrix.record->unreadable())
+        table.matrices().record_look_at_patch(id, upload, has_them);
+      break;
+    }
+  }
+}
+
 struct Look {
   control::SeenMatrix matrix;
   bool has_gaps = false;
@@ -76,7 +96,8 @@ std::map<std::string, Look> look_at(control::MatrixTable& matrices, store::Store
                                     const std::function<bool(const pb::Matrix&)>& wanted) {
   const std::vector<std::string> live = names_of_the_live(workers);
   const auto look = [&](const control::SeenMatrix& matrix) -> std::optional<Look> {
-    if (!tenure_of(matrix, settings, control::time_for_expiry_s()).stored || !wanted(*matrix.record))
+    if (!tenure_of(in_recorded_upload(matrix), settings, control::time_for_expiry_s()).stored ||
+        !wanted(*matrix.record))
       return {};
     const bool gapped = has_gaps(*matrix.record, store, live);
     return gapped || matrix.record->unreadable() ? std::optional(Look{matrix, gapped}) : std::nullopt;
@@ -117,6 +138,7 @@ bool sweep(control::JobTable& table, store::Store& store, control::Membership& m
     if (control::is_model_id(id)) matrices.forget_spent_uses(id, settings);
     if (matrix.uses.empty()) matrices.forget_if_unused(id);
     look_at_patches(table, store, workers, id, matrix, settings);
+    look_at_other_uploads(table, store, workers, id, matrix, settings);
   }
   return recorded;
 }
@@ -133,7 +155,10 @@ void announce_expiries(control::JobTable& table, store::Store& store, const Sett
     if (!matrix.record) continue;
     const bool is_unfolded =
         !control::is_model_id(id) && control::fold_outlasted_uses(table.etcd(), id, matrix);
-    if (is_unfolded || has_changed(matrix)) store.reconsider(matrix.record->stored().bucket());
+    for (const std::uint64_t upload : uploads_of(matrix)) {
+      const control::Matrix one = in_upload(matrix, upload);
+      if (is_unfolded || has_changed(one)) store.reconsider(one.record->stored().bucket());
+    }
     std::set<std::uint64_t> patches;
     for (const auto& [job, use] : matrix.uses) patches.insert(use.patches().begin(), use.patches().end());
     for (const std::uint64_t patch : patches) {
@@ -168,8 +193,9 @@ void keep_matrices(control::Membership& members, control::JobTable& table, store
       std::ignore = capture([&] { announce_expiries(table, store, settings); });
       std::ignore = capture([&] {
         for (const auto& [id, matrix] : table.matrices().list()) {  // they may have been sent again
-          if (!matrix.unreadable_patches.empty())
-            look_at_patches(table, store, members.workers(), id, matrix, settings);
+          if (matrix.unreadable_patches.empty()) continue;
+          look_at_patches(table, store, members.workers(), id, matrix, settings);
+          look_at_other_uploads(table, store, members.workers(), id, matrix, settings);
         }
       });
     }

@@ -111,6 +111,7 @@ store::Protection RequiredData::protection(Reading reading, Caches caches) {
   const auto read = [&] {
     do read_changes(reading);
     while (generation_ != members_.generation());
+    forget_lapsed_pins();
   };
   if (!race({read, give_up})) return {.wanted_tolerance = store_.wanted_tolerance()};
   store::Protection protection = store_.protection(
@@ -158,9 +159,7 @@ std::vector<pb::StoreRequired> RequiredData::all_blocks(Caches caches) {
   for (const auto& [id, of_job] : by_job_) {
     for (const pb::StoreRequired& required : of_job) by_bucket[required.bucket()] = &required;
   }
-  for (auto* matrices : {&pins_, &caches_})
-    std::erase_if(*matrices,
-                  [](const auto& one) { return one.second.until_s <= control::time_for_expiry_s(); });
+  std::erase_if(caches_, [](const auto& one) { return one.second.until_s <= control::time_for_expiry_s(); });
   for (const auto& [id, pin] : pins_) {
     for (const pb::StoreRequired& required : pin.blocks) by_bucket[required.bucket()] = &required;
   }
@@ -173,6 +172,16 @@ std::vector<pb::StoreRequired> RequiredData::all_blocks(Caches caches) {
   std::vector<pb::StoreRequired> all;
   for (const auto& [bucket, required] : by_bucket) all.push_back(*required);
   return all;
+}
+
+void RequiredData::forget_lapsed_pins() {
+  std::optional<double> served_at_s;
+  const auto has_lapsed = [&](const auto& pin) {
+    return !control::still_holds(pin.second.until_s, served_at_s, control::time_for_expiry_s());
+  };
+  if (std::ranges::none_of(pins_, has_lapsed)) return;
+  served_at_s = table_.matrices().served_at();
+  std::erase_if(pins_, has_lapsed);
 }
 
 void RequiredData::read_changes(Reading reading) {

@@ -38,6 +38,7 @@ class RequiredData {
     std::vector<pb::StoreRequired> blocks;
   };
 
+  void forget_lapsed_pins();
   void read_changes(Reading reading);
   std::vector<pb::StoreRequired> all_blocks(Caches caches);
 

@@ -4,11 +4,12 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "control/etcd/keys.hpp"
 #include "control/etcd/pins_key.hpp"
 #include "control/jobs/job_record.hpp"
-#include "control/jobs/matrix_use.hpp"
+#include "control/jobs/matrix_findings.hpp"
 #include "control/jobs/pins.hpp"
 #include "control/jobs/readers.hpp"
 #include "core/probe.hpp"
@@ -79,6 +80,7 @@ class Restorer {
     std::ranges::sort(
         jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
     inheritance_.etcd.commit({.erasures = {control::KeyRange::only(control::kMatricesAgreeKey)}}).value();
+    doubt_what_the_table_has_missed();
     restore_time_of_service();
     table_.begin_generation(control::number_of(inheritance_.generation)).value();
     // A job gets its readers with its first write, since the next founding may ask table_is_later_than().
@@ -124,15 +126,38 @@ class Restorer {
     }).value();
   }
 
+  // Before those jobs are entered, since a later founding could not tell them any more.
+  void doubt_what_the_table_has_missed() {
+    std::vector<const pb::Job*> missed = pinned_since_;
+    for (const pb::Job& job : jobs_) {
+      const auto own = listed_.find(job.id());
+      if (job.state() != pb::DELETED && (own == listed_.end() || !continues(own->second, job)))
+        missed.push_back(&job);
+    }
+    if (missed.empty()) return;
+    std::set<std::string> with_losses;
+    for (const auto& [id, matrix] : table_.matrices().list()) {
+      if (!matrix.evicted_patches.empty() || (matrix.record && matrix.record->state() != pb::Matrix::WHOLE))
+        with_losses.insert(id);
+    }
+    std::set<std::pair<std::string, std::vector<std::uint64_t>>> done;
+    for (const pb::Job* job : missed) {
+      if (with_losses.contains(control::matrix_id_of(*job)) &&
+          done.emplace(job->matrix().bucket(), control::patches_of(*job)).second)
+        control::doubt_losses(inheritance_.etcd, *job);
+    }
+  }
+
   void restore_time_of_service() {
     if (std::ranges::any_of(jobs_, control::pins_matrix) ||
         std::ranges::any_of(std::views::values(listed_), control::pins_matrix))
       inheritance_.etcd.commit({.puts = {{control::kPinsKey, ""}}}).value();
     if (inheritance_.served_at_s == 0) return;
+    // The age of an old database is no outage. Imported workers know only of their own service.
+    const auto listed_s = table_.matrices().served_at();
+    if (listed_s && (!inheritance_.imports.empty() || *listed_s >= inheritance_.served_at_s)) return;
     const std::string time = fmt::format("{:.3f}", inheritance_.served_at_s);
-    inheritance_.etcd
-        .commit({.conditions = {{control::kServedAtKey, 0}}, .puts = {{control::kServedAtKey, time}}})
-        .value();
+    inheritance_.etcd.commit({.puts = {{control::kServedAtKey, time}}}).value();
   }
 
   // Of the shares that this generation had.
@@ -265,6 +290,8 @@ class Restorer {
       return;
     outcome_.items.push_back(item_of(latest));
     if (latest.job.has_pin()) amendments_.emplace_back(job.id(), control::restoring(latest.job.pin()));
+    if (listed && latest.job.pin().changed_at_s() > listed->pin().changed_at_s())
+      pinned_since_.push_back(listed);
     pb::Job wanted = control::turned_to(latest.job, job);
     if (is_in_doubt(latest.stamp.generation())) control::remove_all_readers(wanted);
     if (inheritance_.doubt.since() == 0) control::resume_readers(wanted);
@@ -324,6 +351,7 @@ class Restorer {
   std::map<std::string, pb::Job> listed_;
   std::map<std::string, std::uint64_t> items_;  // by id
   std::vector<pb::Job> jobs_;                   // to be entered
+  std::vector<const pb::Job*> pinned_since_;    // of the listed
   std::map<std::string, control::JobTable::Change> set_readers_;
   Amendments amendments_;
   Restoration outcome_;

@@ -215,7 +215,7 @@ void ProtectionChecker::take_inventory_now(const pb::StoreRequired& required) {
   side_by_side(read_manifest,
                [&] { found = take_inventory(peers_, name, {.wait = Peers::Wait::for_failure_timeout}); });
   // The job may have ended since the asker looked.
-  const Retention retention = retention_(name, Retention::keep_copies).value();
+  const Retention retention = retention_(name, Retention::held_cache).value();
   if (is_cache(required)) return note(name, found, began, retention);
   if (retention != Retention::keep) return forget(name);
   if (!manifest.empty() || !buckets_[name].manifest) buckets_[name].manifest = std::move(manifest);

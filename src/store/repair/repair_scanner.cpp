@@ -226,7 +226,7 @@ void RepairScanner::pass_the_healthy(std::span<const std::string> buckets) {
 void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   watched.due.reset();
   watched.is_held = false;
-  const auto retention = retention_(bucket, Retention::keep_copies);
+  const auto retention = retention_(bucket, Retention::held_cache);
   watched.is_cache = retention && retention.value() == Retention::cache;
   const bool only_copies = retention && retention.value() != Retention::keep;
   if (retention && retention.value() == Retention::drop) {
@@ -260,11 +260,13 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
     wanting = copy_sender_.order(wanting, found, CopySender::Haste::none);
     watched.due = now() + kRetryAfter;
   }
-  if (watched.is_cache && wanting.empty())
+  const bool is_like_cache =
+      watched.is_cache || (retention && retention.value() == Retention::held_cache && wanting.empty());
+  if (is_like_cache && wanting.empty())
     wanting = cache_keeper_.blocks_for_parity(bucket, found), purpose = Purpose::repair;
   // A job that is not acknowledged yet has nothing but its two copies.
-  if (!only_copies || watched.is_cache)
-    watched.is_held = hold_off(wanting, found, excused_, watched.is_cache);
+  if (!only_copies || is_like_cache) watched.is_held = hold_off(wanting, found, excused_, is_like_cache);
+  if (is_like_cache && !wanting.empty()) watched.is_cache = true;  // so it takes its turn as one
   std::vector<BlockId> overdue = review(found, wanting, watched, purpose);
   if (retention && !only_copies && wanting.empty() && !watched.is_held) trim(found, watched);
   if (overdue.empty()) return;

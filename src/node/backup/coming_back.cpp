@@ -1,0 +1,80 @@
+#include "node/backup/coming_back.hpp"
+
+#include "control/jobs/pins.hpp"
+#include "control/jobs/provisional.hpp"
+#include "control/jobs/readers.hpp"
+#include "node/jobs/merge.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// That is no change by its owner, so a later backup's renewal still counts as later.
+void give_back_time_left(pb::Job& job, double saved_at_s) {
+  const double changed_at_s = job.pin().changed_at_s();
+  control::make_up_for_outage_so_far(job, saved_at_s);
+  if (job.has_pin()) job.mutable_pin()->set_changed_at_s(changed_at_s);
+}
+
+// A pin that still ran leaves no trace, so that a backup with the matrix can bring it. One that was over
+// says when, so that no earlier backup does.
+void do_without_matrix(pb::Job& job, double saved_at_s) {
+  const pb::Pin pin = pin_of(job);
+  job.clear_pin();
+  job.mutable_options()->set_keep_s(0);
+  if (is_given_up(pin) || (pin.until_s() > 0 && pin.until_s() <= saved_at_s))
+    job.mutable_pin()->set_changed_at_s(std::max(pin.until_s(), pin.changed_at_s()));
+}
+
+}  // namespace
+
+pb::Job as_it_comes_back(const pb::SavedJob& saved) {
+  pb::Job job = saved.job();
+  control::remove_all_readers(job);
+  job.clear_recorded_state();
+  for (pb::Attempt& attempt : *job.mutable_attempts()) attempt.clear_saved_factors();
+  if (!control::has_ended(job.state())) {
+    job.clear_affinity(), job.clear_allocation(), job.clear_low_rank_allocation(), job.clear_reserved_for();
+    job.mutable_matrix()->clear_kept_at_site();
+  } else if (saved.with_matrix() || control::awaits_acknowledgement(job)) {
+    // The matrix is checked before it counts: by the restore, or when its owner sends it again.
+    give_back_time_left(job, saved.saved_at_s());
+    if (job.has_pin()) job.mutable_pin()->clear_unchecked();
+  } else if (job.state() != pb::DELETED) {
+    do_without_matrix(job, saved.saved_at_s());
+  }
+  return job;
+}
+
+pb::Job in_place_of(const pb::Job& own, pb::Job incoming, bool with_matrix) {
+  // Its readers and its matrix stay as the cluster has them.
+  incoming.set_subject(own.subject());
+  *incoming.mutable_shared_with() = own.shared_with();
+  if (!with_matrix) *incoming.mutable_options() = own.options();
+  if (own.has_pin()) {
+    const pb::Pin theirs = pin_of(incoming);
+    *incoming.mutable_pin() = own.pin();
+    if (with_matrix) merge_pin(incoming, theirs);
+  }
+  incoming.set_epoch(std::max(incoming.epoch(), own.epoch()));
+  return incoming;
+}
+
+bool merge_saved_pin(pb::Job& own, const pb::SavedJob& saved) {
+  const pb::Job& job = saved.job();
+  if (!control::is_done(job) || !control::is_done(own) || !is_same_job(own, job) ||
+      own.state() == pb::DELETED)
+    return false;
+  const pb::Pin theirs = pin_of(job), ours = pin_of(own), as_of_now = pin_of(as_it_comes_back(saved));
+  // A backup of an earlier release takes a pin for over that an outage has stopped, so that ends none.
+  if (!saved.with_matrix()) return (is_given_up(theirs) || ours.until_s() == 0) && merge_pin(own, as_of_now);
+  // The backup may be of this very cluster, so only a pin that is news gets back its time.
+  const bool is_news =
+      theirs.changed_at_s() == ours.changed_at_s()
+          ? theirs.until_s() > ours.until_s()
+          : theirs.changed_at_s() > ours.changed_at_s() || (ours.until_s() == 0 && !is_given_up(ours));
+  if (!is_news || !merge_pin(own, as_of_now)) return false;
+  own.mutable_pin()->clear_unchecked();
+  return true;
+}
+
+}  // namespace farsolve::node

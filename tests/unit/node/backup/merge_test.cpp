@@ -1,0 +1,322 @@
+// What a restore, an import and an old database each make of pins and of the matrices' records.
+#include "control/jobs/matrix_findings.hpp"
+#include "control/jobs/pins.hpp"
+#include "node/backup/coming_back.hpp"
+#include "node/backup/restore.hpp"
+#include "store/coding/block_name.hpp"
+#include "tests/unit/node/faults/histories.hpp"
+
+namespace farsolve::node::histories {
+namespace {
+
+struct Backup {
+  std::map<std::string, pb::SavedJob> jobs;
+  std::map<std::tuple<std::string, Index, std::string>, pb::SavedBlock> names;  // by their content
+  std::map<std::string, std::string> bytes;                                     // by name
+};
+
+auto key_of(const pb::SavedBlock& block) {
+  return std::tuple(block.bucket(), block.index(), std::string(store::content_of(block.name())));
+}
+
+class Merges : public Histories {
+ protected:
+  template <class Body>
+  auto at_worker(Body body) {
+    return ask([&](Worker& worker) { return capture([&] { return body(worker); }); }).value();
+  }
+
+  Backup back_up(bool with_pinned = true) {
+    return at_worker([&](Worker& w) {
+      Backup backup;
+      for (const auto page = save_jobs_after(w.table(), w.records(), "", with_pinned);
+           const pb::SavedJob& saved : page.jobs()) {
+        backup.jobs[saved.job().id()] = saved;
+        auto blocks = saved.blocks();
+        if (saved.with_matrix()) blocks.MergeFrom(save_matrix(w.store(), saved.job()).blocks());
+        for (const pb::SavedBlock& block : blocks) {
+          backup.names[key_of(block)] = block;
+          backup.bytes[block.name()] = w.store().get({block.bucket(), block.index(), block.name()})->view();
+        }
+      }
+      return backup;
+    });
+  }
+
+  // Returns the id that the job has now.
+  std::string restore(const Backup& backup, const std::string& id) {
+    return at_worker([&](Worker& w) {
+      const RestoreServices services{w.table(), w.store(), w.members(), w.records()};
+      for (;;) {
+        const pb::RestoredJob reply = restore_job(services, backup.jobs.at(id), false);
+        if (reply.outcome() != pb::RestoredJob::WANTS_BLOCKS) return reply.id();
+        for (const pb::RestoredJob::Wanted& wanted : reply.wanted()) {
+          const pb::SavedBlock& block = backup.names.at(key_of(wanted.block()));
+          restore_block(services, {wanted.into_bucket(), block.index(), block.name()},
+                        Buffer::copy_of(backup.bytes.at(block.name())));
+        }
+      }
+    });
+  }
+
+  // Zero gives it up.
+  void pin(const std::string& id, double keep_s) {
+    at_worker([&](Worker& w) {
+      const double until_s = keep_s > 0 ? this_runtime().cluster_time_s() + keep_s : 0;
+      const auto change = [&](pb::Job& job) {
+        return control::pin_to_change(job).set_until_s(until_s), Status();
+      };
+      w.table().update(id, change).value();
+      w.records().secure_shares(id, [](const pb::Job&) { return true; }).value();
+      return true;
+    });
+  }
+
+  control::Tenure matrix(const std::string& id) {
+    return at_worker([&](Worker& w) { return w.jobs().status(id)->matrix.value(); });
+  }
+
+  std::vector<store::Holding> blocks_in(const std::string& bucket) {
+    return at_worker(
+        [&](Worker& w) { return w.store().quorum_inventory(bucket, {}, store::Pin::no).value(); });
+  }
+
+  void lose(const std::string& bucket) {
+    for (const store::Holding& block : blocks_in(bucket))
+      at_worker([&](Worker& w) { return w.store().erase(block.id), true; });
+  }
+
+  // After which the coordinator looks at the stored matrices.
+  void replace_a_disk() {
+    cluster.world.node("c1").wipe(), cluster.world.node("c1").restart(), sleep_for(kTimeToCollect);
+  }
+};
+
+TEST_P(Merges, AnyOrderAndRepetitionOfBackupsGiveTheSameRecords) {
+  cluster.run([&] {
+    // The first has a short pin. The next two have its renewal, and only one has the matrix.
+    constexpr int kBackups = 4, kOrders = 24;
+    const bool ends_pins = GetParam() % 2;
+    Names ids;
+    std::map<std::string, std::string> x;
+    leave_the_few_behind();
+    for (int i = 0; i < kOrders; ++i)
+      ids.push_back(fmt::format("dam{}", i)), x[ids[i]] = solve(ids[i], 1, 3600);
+    std::vector<Backup> backups{back_up()};
+    for (const std::string& id : ids) pin(id, kWeekS);
+    backups.push_back(back_up(false)), backups.push_back(back_up());
+    for (const std::string& id : ends_pins ? ids : Names()) pin(id, 0);
+    backups.push_back(back_up(false));
+    go_on_with_the_few();
+
+    std::array<int, kBackups> order{0, 1, 2, 3};
+    std::map<std::string, std::string> now_called;
+    for (int i = 0; i < kOrders; ++i, std::ranges::next_permutation(order)) {
+      if (i % 5 == 0) solve(ids[i], 2);
+      for (const int backup : order) now_called[ids[i]] = restore(backups[backup], ids[i]);
+      const pb::Pin pin = listed(now_called[ids[i]])->pin();
+      sleep_for(Seconds(10));
+      for (const int backup : order) EXPECT_EQ(restore(backups[backup], ids[i]), now_called[ids[i]]);
+      EXPECT_EQ(listed(now_called[ids[i]])->pin().SerializeAsString(), pin.SerializeAsString()) << i;
+      EXPECT_EQ(now_called[ids[i]] != ids[i], i % 5 == 0) << i;
+    }
+    lose_the_voters(), sleep_for(kTimeToCollect);
+    for (const auto& [id, called] : now_called) {
+      EXPECT_EQ(x_of(called), x[id]);
+      const control::Tenure tenure = matrix(called);
+      EXPECT_EQ(tenure.pinned && tenure.is_usable(), !ends_pins) << id;
+      EXPECT_EQ(blocks_in(listed(called)->matrix().bucket()).empty(), ends_pins) << id;
+      if (!ends_pins) {
+        EXPECT_NEAR(tenure.kept_until_s.value_or(0) - this_runtime().cluster_time_s(), kWeekS, 2000) << id;
+      }
+    }
+  });
+}
+
+TEST_P(Merges, ABackupOfTheSameClusterNeitherLengthensNorRevivesAPin) {
+  cluster.run([&] {
+    const Names ids{"running", "lapsed", "given-up", "shortened"};
+    for (const std::string& id : ids) solve(id, 1, id == "lapsed" ? 100 : kWeekS);
+    const Backup backup = back_up();
+    pin("given-up", 0), pin("shortened", 1000), sleep_for(kTimeToCollect);
+    for (const std::string& id : ids) {
+      const control::Tenure before = matrix(id);
+      restore(backup, id);
+      EXPECT_EQ(matrix(id).kept_until_s, before.kept_until_s) << id;
+    }
+  });
+}
+
+TEST_P(Merges, AJobThatIsSetAsideTakesOnlyItsOwnMatrixAlong) {
+  cluster.run([&] {
+    leave_the_few_behind(), solve("dam", 1, kWeekS);
+    const Backup backup = back_up();
+    go_on_with_the_few();
+    const std::string x = solve("dam", 2), kept_as = restore(backup, "dam");
+    const std::string bucket = listed(kept_as)->matrix().bucket();
+    erase(kept_as), sleep_for(kTimeToCollect), replace_a_disk();
+    EXPECT_THAT(blocks_in(bucket), IsEmpty());
+    EXPECT_TRUE(matrix("dam").is_usable());
+    expect_close(solve_load_case("wind", "dam", 2), x);
+  });
+}
+
+TEST_P(Merges, EitherMatrixOfOneIdShowsItsOwnLoss) {
+  cluster.run([&] {
+    leave_the_few_behind(), solve("dam", 1, kWeekS);
+    const Backup backup = back_up();
+    go_on_with_the_few(), solve("dam", 2, kWeekS);
+    Names ids{"dam", restore(backup, "dam")};
+    if (GetParam() % 2) std::ranges::reverse(ids);
+    lose(listed(ids[0])->matrix().bucket()), replace_a_disk();
+    EXPECT_FALSE(matrix(ids[0]).is_usable());
+    EXPECT_TRUE(matrix(ids[1]).is_usable());
+    solve_load_case("wind", ids[1], 3);
+    EXPECT_FALSE(matrix(ids[0]).is_usable());
+  });
+}
+
+TEST_P(Merges, ARestoreGivesBackALostMatrixAndALostRecord) {
+  cluster.run([&] {
+    const std::string x = solve("dam", 1, kWeekS);
+    const Backup backup = back_up();
+    lose(listed("dam")->matrix().bucket()), lose(bucket_name(kRecordKind, "dam")), replace_a_disk();
+    ASSERT_FALSE(matrix("dam").is_usable());
+    restore(backup, "dam");
+    EXPECT_TRUE(matrix("dam").is_usable());
+    lose_the_voters();
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
+TEST_P(Merges, AMatrixThatIsFoundWholeHasNoEvictedPatch) {
+  cluster.run([&] {
+    solve("dam", 1, kWeekS);
+    pb::Job job = listed("dam").value();
+    const auto left = at_worker([&](Worker& w) {
+      for (std::uint64_t patch = 1; patch <= 100; ++patch) {
+        if (patch < 100) job.mutable_matrix()->mutable_patched()->add_patches()->set_number(patch);
+        w.table().etcd().commit({.puts = {{control::eviction_key("dam", patch), ""}}}).value();
+      }
+      control::record_as_whole(w.table().etcd(), job);
+      return w.table().matrices().get("dam").evicted_patches;
+    });
+    EXPECT_THAT(left, ElementsAre(100));
+  });
+}
+
+TEST_P(Merges, AJobThatAwaitsItsAcknowledgementComesBackWithItsKeepAndWithoutAMatrix) {
+  cluster.run([&] {
+    leave_the_few_behind(), solve("dam", 1, kWeekS);
+    Backup backup = back_up(false);
+    backup.jobs["dam"].mutable_job()->mutable_provisional();
+    go_on_with_the_few(), restore(backup, "dam");
+    EXPECT_FALSE(matrix("dam").is_usable());
+    EXPECT_EQ(listed("dam")->options().keep_s(), kWeekS);
+  });
+}
+
+TEST_P(Merges, ABackupInAnOutageHasThePinnedMatrixAndTheTimeThatItHadLeft) {
+  cluster.run([&] {
+    solve("over", 1, 10), solve("dam", 1, 300), sleep_for(kUntilAllIsQuiet);
+    stop(most), sleep_for(Seconds(1000));
+    const auto saved = [&](const char* id) {
+      return at_worker([&](Worker& w) { return save_job(w.table(), w.records(), id, true).jobs(0); });
+    };
+    EXPECT_FALSE(saved("over").with_matrix());
+    ASSERT_TRUE(saved("dam").with_matrix());
+    EXPECT_NEAR(as_it_comes_back(saved("dam")).pin().until_s() - this_runtime().cluster_time_s(), 270, 30);
+  });
+}
+
+TEST_P(Merges, AnotherSubmissionOfTheSameNumbersKeepsItsPin) {
+  cluster.run([&] {
+    leave_the_few_behind();
+    const std::string x = solve("dam", 1, kWeekS);
+    solve("over", 1, 10), sleep_for(3 * kUntilAllIsQuiet);
+    const Backup backup = back_up();
+    go_on_with_the_few();
+    for (const char* id : {"dam", "over"}) ASSERT_EQ(solve(id, 1), x);
+    std::string kept_as;
+    if (GetParam() % 2) {
+      const auto conflicts = import(most);
+      ASSERT_EQ(conflicts.size(), 1u);
+      kept_as = conflicts[0].kept_as.at(0);
+    } else {
+      EXPECT_EQ(restore(backup, "over"), "over");
+      kept_as = restore(backup, "dam");
+    }
+    erase("dam"), sleep_for(kTimeToCollect);
+    EXPECT_TRUE(matrix(kept_as).pinned);
+    expect_close(solve_load_case("wind", kept_as, 1), x);
+  });
+}
+
+TEST_P(Merges, AnImportGivesARestoredJobItsPinAndRevivesNoneThatWasGivenUp) {
+  cluster.run([&] {
+    solve("common", 1, kWeekS), solve("other", 1, kWeekS), leave_the_few_behind();
+    pin("common", 2 * kWeekS), pin("other", 0);
+    const std::string x = solve("dam", 1, kWeekS);
+    const Backup backup = back_up(false);
+    go_on_with_the_few(), restore(backup, "dam"), pin("common", 0), sleep_for(kUntilAllIsQuiet);
+    // The outage has made it longer, which nothing tells from a renewal.
+    ASSERT_GT(listed("other")->pin().changed_at_s(), backup.jobs.at("other").job().pin().changed_at_s());
+    import(most);
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      sleep_for(kTimeToCollect);
+      EXPECT_TRUE(matrix("dam").pinned && matrix("other").pinned);
+      EXPECT_THAT(blocks_in(listed("common")->matrix().bucket()), IsEmpty());
+    }
+    expect_close(solve_load_case("wind", "dam", 1), x);
+  });
+}
+
+TEST_P(Merges, AnEvictionThatAnOldDatabaseRemembersDoesNotOutrankALaterPin) {
+  cluster.run([&] {
+    const std::string x = solve("dam", 1, 1000);
+    sleep_for(kUntilAllIsQuiet);
+    const auto set_state = [&](pb::Matrix::State state) {
+      at_worker([&](Worker& w) {
+        pb::Matrix record = *w.table().matrices().get("dam").record;
+        record.set_state(state);
+        return w.table()
+            .etcd()
+            .commit({.puts = {{control::record_key("dam"), control::encode(record)}}})
+            .value();
+      });
+    };
+    set_state(pb::Matrix::EVICTED);
+    const Snapshot old = cluster.etcd.snapshot();
+    set_state(pb::Matrix::WHOLE), pin("dam", kWeekS);
+    cluster.etcd.roll_back(old), sleep_for(3 * kUntilAllIsQuiet);
+    EXPECT_TRUE(matrix("dam").pinned && matrix("dam").is_usable());
+    expect_close(solve_load_case("wind", "dam", 1), x);
+  });
+}
+
+TEST_P(Merges, TheAgeOfAnOldDatabaseIsNoOutage) {
+  cluster.run([&] {
+    solve("long", 1, kWeekS), solve("short", 1, 200), sleep_for(kUntilAllIsQuiet);
+    const double until_s = matrix("long").kept_until_s.value();
+    const Snapshot old = cluster.etcd.snapshot();
+    sleep_for(Seconds(1000)), cluster.etcd.roll_back(old), sleep_for(3 * kUntilAllIsQuiet);
+    EXPECT_FALSE(matrix("short").pinned);
+    EXPECT_NEAR(matrix("long").kept_until_s.value_or(0), until_s, 100);
+  });
+}
+
+// The voters serve all along, and the workers that are left see that.
+TEST_P(Merges, AFoundingDoesNotCutAnOutageShort) {
+  cluster.run([&] {
+    solve("dam", 1, 300), sleep_for(3 * kUntilAllIsQuiet);
+    stop(most), sleep_for(Seconds(1000)), stop(few);
+    start({"a2", "b2", "c2"}), sleep_for(3 * kUntilAllIsQuiet), stop({"a2", "b2", "c2"});
+    cluster.etcd.roll_back(cluster.etcd.snapshot()), start(all), sleep_for(kUntilAllIsQuiet);
+    EXPECT_TRUE(matrix("dam").pinned);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Merges, testing::Range(1, 3));
+
+}  // namespace
+}  // namespace farsolve::node::histories
