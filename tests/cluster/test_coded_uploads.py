@@ -180,10 +180,10 @@ def test_only_the_slabs_that_are_lost_after_the_commit_are_sent_again(new_cluste
             submitted = thread.submit(tap.client.submit, system.a, system.b, id="job", coding="coded",
                                       method="low-rank", timeout=120)
             await_coordinator("job")
-            count, wiped = len(tap.parts), []
-            while holders := holders_of(cluster, starts[0]):  # its second copy may be on its way
-                cluster.wipe(*holders)
-                wiped += holders
+            wait_until(lambda: all(len(holders_of(cluster, start)) > 1 for start in starts.values()),
+                       "the second copies")
+            count, wiped = len(tap.parts), holders_of(cluster, starts[0])
+            cluster.wipe(*wiped)
             kept = {slab for slab in starts if holders_of(cluster, starts[slab])}
         cluster.restart(*wiped)
         assert submitted.result().status().acknowledged

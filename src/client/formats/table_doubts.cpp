@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <numeric>
 
 namespace farsolve::client {
@@ -28,13 +29,14 @@ bool is_a_number_of_its_own(std::string_view cell) {
 }
 
 // In small letters. "nodePosX_1" has node, pos, x and 1.
-std::vector<std::string> words_of(std::string_view heading) {
+std::vector<std::string> words_of(std::string_view heading, bool capitals_divide = true) {
   const auto is_between = [](char c) { return std::string_view(" _.:#-/()[]").find(c) != std::string::npos; };
   const auto is_capital = [](char c) { return 'A' <= c && c <= 'Z'; };
   std::vector<std::string> words;
   for (char before = ' '; const char c : heading) {
     if (!is_between(c)) {
-      if (is_between(before) || is_digit(c) != is_digit(before) || (is_capital(c) && before >= 'a'))
+      if (is_between(before) || is_digit(c) != is_digit(before) ||
+          (capitals_divide && is_capital(c) && before >= 'a'))
         words.emplace_back();
       words.back() += is_capital(c) ? char(c - 'A' + 'a') : c;
     }
@@ -43,14 +45,17 @@ std::vector<std::string> words_of(std::string_view heading) {
   return words;
 }
 
-// Whether it has one that is telling, and no others but `fillers`.
+// Whether it has a word that is telling, and no others but `fillers`. A capital may begin no word, as in
+// "DoF".
 template <class Test>
-bool is_made_of(const std::vector<std::string>& heading, const Test& is_telling,
-                std::span<const std::string_view> fillers) {
+bool is_made_of(std::string_view heading, const Test& is_telling, std::span<const std::string_view> fillers) {
   const auto is_other = [&](std::string_view word) {
     return !is_telling(word) && std::ranges::count(fillers, word) == 0;
   };
-  return std::ranges::any_of(heading, is_telling) && std::ranges::none_of(heading, is_other);
+  const auto holds = [&](const std::vector<std::string>& words) {
+    return std::ranges::any_of(words, is_telling) && std::ranges::none_of(words, is_other);
+  };
+  return holds(words_of(heading)) || holds(words_of(heading, /*capitals_divide=*/false));
 }
 
 bool is_axis(char c) { return c == 'x' || c == 'y' || c == 'z'; }
@@ -133,19 +138,62 @@ bool NodalValues::are_possible() const {
   return runs_ >= kFewestNodes && fewest_ <= kMostUnknowns && std::gcd(step_, run_) > 1;
 }
 
+void SplitNumbers::add(std::span<const CellValue> row, bool is_split_at_spaces) {
+  if (row.empty()) return;
+  is_split_.resize(row.size() - 1, !is_split_at_spaces);
+  for (std::size_t k = 0; k + 1 < row.size(); ++k) {
+    const bool is_split = !row[k].imaginary && row[k + 1].is_imaginary_alone;
+    is_split_[k] = is_split_at_spaces ? is_split_[k] || is_split : is_split_[k] && is_split;
+  }
+}
+
+std::optional<Index> SplitNumbers::column() const {
+  const auto found = std::find(is_split_.begin(), is_split_.end(), true);
+  return found == is_split_.end() ? std::nullopt : std::optional(found - is_split_.begin());
+}
+
+void TouchingFields::add(std::string_view cell) {
+  constexpr std::size_t kExponent = 4, kLongestWholePart = 3, kFewestDecimals = 4;
+  has_letters_ = has_letters_ || cell.find_first_of("eEdD") != cell.npos;
+  if (cell.size() <= kExponent || !is_digit(cell.back())) return;
+  const std::size_t sign = cell.size() - kExponent, mark = cell.find_first_of(".,");
+  if ((cell[sign] != '-' && cell[sign] != '+') || mark > sign || cell.find_first_of("eEdD") != cell.npos)
+    return;
+  const std::size_t whole = std::ranges::count_if(cell.substr(0, mark), is_digit);
+  if (whole <= 1 && sign - mark > kFewestDecimals) return;
+  if (std::string& first = whole > kLongestWholePart ? unlikely_ : possible_; first.empty()) first = cell;
+}
+
+bool heads_complex_parts(std::string_view line) {
+  std::string spaced(line);
+  std::ranges::replace_if(
+      spaced, [](char c) { return std::strchr(",;\t\"{}|", c) != nullptr; }, ' ');
+  const std::vector<std::string> words = words_of(spaced);
+  const auto has = [&](std::initializer_list<std::string_view> any) {
+    return std::ranges::find_first_of(words, any) != words.end();
+  };
+  const auto is_imaginary = [](std::string_view word) { return word.starts_with("imagin"); };
+  return (has({"re", "real", "realteil", "r"}) &&
+          (has({"im", "imag", "img", "i"}) || std::ranges::any_of(words, is_imaginary))) ||
+         (has({"abs", "mag", "magnitude", "amp", "amplitude", "modulus", "betrag"}) &&
+          has({"phase", "arg", "angle", "ang"}));
+}
+
 bool is_heading_of_labels(std::string_view cell) {
   constexpr std::string_view kWords[] = {"node", "nodes", "nodeid", "nodeno", "nid", "dof",   "id",
                                          "ids",  "index", "idx",    "no",     "nr",  "label", "row"};
   constexpr std::string_view kFillers[] = {"number", "num", "point", "grid", "element", "vertex", "global"};
   const auto is_telling = [&](std::string_view word) { return std::ranges::count(kWords, word) > 0; };
-  return is_made_of(words_of(cell), is_telling, kFillers);
+  return is_made_of(cell, is_telling, kFillers);
 }
 
 bool is_heading_of_coordinates(std::string_view cell) {
-  constexpr std::string_view kFillers[] = {"node", "nodal",  "point", "center", "centre", "vertex", "grid",
-                                           "cell", "global", "m",     "cm",     "mm",     "km",     "in",
-                                           "ft",   "0",      "1",     "2",      "3"};
-  return is_made_of(words_of(cell), names_a_place, kFillers);
+  constexpr std::string_view kFillers[] = {"node", "nodal",   "point",   "center", "centre", "vertex", "grid",
+                                           "cell", "global",  "m",       "cm",     "mm",     "km",     "in",
+                                           "ft",   "0",       "1",       "2",      "3",      "dm",     "um",
+                                           "nm",   "\u00b5m", "\u03bcm", "\xb5m",  "inch",   "inches", "feet",
+                                           "yd",   "meter",   "meters",  "metre",  "metres"};
+  return is_made_of(cell, names_a_place, kFillers);
 }
 
 bool are_numbered_cases(std::span<const std::string_view> headings) {

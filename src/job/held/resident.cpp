@@ -2,16 +2,20 @@
 
 #include <numeric>
 
+#include "core/probe.hpp"
 #include "job/passes/input.hpp"
 #include "job/passes/open_source.hpp"
+#include "job/passes/proof.hpp"
 #include "job/protocol/attempt_failure.hpp"
 #include "job/protocol/batch.hpp"
 #include "job/protocol/guests.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "matrix/patches/chain.hpp"
+#include "matrix/sources/part_blocks.hpp"
 #include "numeric/stated_scaling.hpp"
 #include "numeric/system/adjoint_products.hpp"
 #include "numeric/system/doubled_products.hpp"
+#include "numeric/system/plain_product.hpp"
 #include "numeric/verdict/local_system.hpp"
 
 namespace farsolve::job {
@@ -60,11 +64,17 @@ class WholeMatrix {
                                          ? matrix::locate_patches(services.store, job.matrix())
                                          : pb::PatchHolders();
     const matrix::Rows rows(open_source(services, job, holders), std::move(located), kPartsFetchedAtOnce);
+    if (checksum_of_order(rows.shape()) != checksum_of_order(shape_))
+      throw Failure(error(Code::corrupt, "its host has read it in another order"));
     rows.for_each_part([&](const matrix::Part& part) {
-      rows.scan_tiles(part, [&](const matrix::Tile& tile) {
+      Digest content;
+      rows.scan_tiles(part.showing(&content), [&](const matrix::Tile& tile) {
         for (Index i = 0; i < tile.rows; ++i)
           shape_.spread_row(tile, i, row(shape_.rows.member(tile.first_row + i)).template as<double>());
       });
+      if (content == matrix::content_of(part)) return;
+      probe("proof.refused_resident");
+      throw Failure(error(Code::corrupt, "its part {} does not have the sender's checksum", part.index));
     });
     offload(Lane::io, [&] { checksum_ = checksum(rows_.view()); });
   }
@@ -256,11 +266,14 @@ HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Preci
     numeric::RemoteSystem<E> system = system_of<T>(a, scaling, lu, threads);
     run_in_fibers(system);
     system.seed = seed_of(job);
+    const auto multiply_unscaled = [a, plain = numeric::without_row_scales(scaling)](View<const E> x) {
+      return a->multiply(plain, x, Summation::working);
+    };
     const auto answering = [&](double roundoff) {
       system.factor_roundoff = roundoff;
       return held_system<E>(services, described,
                             {system, std::bind_front(&WholeMatrix<E>::transposed_scaling, a),
-                             std::bind_front(&WholeMatrix<E>::multiply_adjoint, a)});
+                             std::bind_front(&WholeMatrix<E>::multiply_adjoint, a), multiply_unscaled});
     };
     // Factors in FP64 have the last word, so each search judges the matrix anew. Taken for ones in FP32, they
     // need not.

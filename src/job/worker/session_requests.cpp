@@ -116,13 +116,13 @@ class SessionRequests::Handlers {
         [](EpochSession& session, const auto& request, const Buffer& payload) {
           return session.input().pass(request, payload);
         });
-    serve_in_session<wire::ReadParts, wire::Done, EpochSession>(
+    serve_in_session<wire::ReadParts, wire::PartsRead, EpochSession>(
         [this](EpochSession& session, const auto& request, const Buffer& x) {
-          if (summation_of(request.task())) session.await_scaling();
-          const Buffer results = session.input().read_parts(request, x);
+          if (summation_of(request)) session.await_scaling();
+          const With<wire::PartsRead> reply = session.input().read_parts(request, x);
           if (request.task() == wire::ReadParts::MULTIPLY && request.shared().root() != session.self())
             wait_while_held(session.job_id(), "reading", services_.directory.self().name);
-          return Done{{}, results};
+          return reply;
         });
     serve_in_session<wire::GetChunk, wire::Done, EpochSession>(
         [](EpochSession& session, const auto& request, const Buffer&) {
@@ -234,9 +234,12 @@ class SessionRequests::Handlers {
     serve_bytes<wire::SurveyModel>([](Session& session, const auto& request, const Buffer& payload) {
       return session.compressor().model().survey(request, payload);
     });
-    serve_bytes<wire::ReadRuns>([](Session& session, const auto& request, const Buffer&) {
-      return session.compressor().read(request);
-    });
+    serve_in_session<wire::ReadRuns, wire::RunsRead, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          With<wire::RunsRead> reply{{}, session.compressor().read(request)};
+          reply.message.set_is_terse(request.is_terse());
+          return reply;
+        });
     serve_in_session<wire::MakeStrip, wire::MadeStrip, Session>(
         [](Session& session, const auto& request, const Buffer&) {
           return With{session.compressor().make(request)};
@@ -323,7 +326,7 @@ class SessionRequests::Handlers {
         });
     serve_in_session<wire::Certify, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer&) {
-          session.lane(request.lane()).certify({request.condition(), request.log2_inverse_norm()});
+          session.lane(request.lane()).certify(certificate_in(request.certificate()));
           return Done{};
         });
     serve_in_session<wire::GetIterates, wire::Done, Session>(

@@ -316,6 +316,19 @@ TEST_F(Matrices, ADeletedJobsPatchStaysUntilItIsOverwritten) {
   });
 }
 
+TEST_F(Matrices, OneFullDiskEvictsNoPatchThatTheOthersHaveRoomFor) {
+  cluster.run([&] {
+    solve("job", 5000);
+    patch("patched", "job", {3});
+    const std::string home = parts().at(0).holders.at(0);
+    fill_for_a_while({home});
+    EXPECT_TRUE(matrix("patched").stored);
+    EXPECT_EQ(parts().size(), 2u);
+    sleep_for(Seconds(1000));
+    EXPECT_TRUE(parts_go());
+  });
+}
+
 TEST_F(Matrices, TheEvictionOfAPatchIsRecordedAndSparesAPinnedRoot) {
   cluster.run([&] {
     solve("job", 5000);
@@ -651,6 +664,32 @@ TEST_F(Matrices, ALoadCasePinsACacheWithParityAndItCountsOnce) {
     erase("two");
     EXPECT_EQ(charged(), 0);
     EXPECT_TRUE(eventually([&] { return parts().empty(); }, Seconds(15)));
+  });
+}
+
+TEST_F(Matrices, AnOpenLoadCaseDoesNotKeepACacheFromGettingItsParityBack) {
+  cluster.run([&] {
+    solve("job");
+    cluster.at("a1", [](Worker& w) { return w.uploads().create("open", {160}, "job", {}, {}, {true}); })
+        .value();
+    wipe({"b1", "c1", "d1"});
+    sleep_for(Seconds(100));
+    for (const store::Holding& part : parts()) ASSERT_TRUE(part.protected_fully);
+    wipe({"a2", "b2", "c2"});
+    EXPECT_EQ(solve("case", {}, "job").state(), pb::SOLVED);
+  });
+}
+
+TEST_F(Matrices, AnOpenLoadCaseMakesNoParityForACacheOnShortDisks) {
+  cluster.leave_no_room_for_parity_of_caches();
+  cluster.run([&] {
+    solve("job");
+    cluster.at("a1", [](Worker& w) { return w.uploads().create("open", {160}, "job", {}, {}, {true}); })
+        .value();
+    wipe({"b1"});
+    sleep_for(Seconds(100));
+    EXPECT_EQ(parts().size(), kParts);
+    for (const store::Holding& part : parts()) EXPECT_TRUE(part.has_its_copies && !part.protected_fully);
   });
 }
 

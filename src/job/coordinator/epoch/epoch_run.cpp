@@ -19,13 +19,12 @@ constexpr Seconds kCheckpointInterval{0.4};
 // When a call fails, the watch gets this long to name the worker that is to blame.
 constexpr Seconds kTimeToBlame{0.5};
 
-// The transpose has other norms.
+// The transpose has other norms. So may the factors that were found, which can be any job's: the search sees
+// that.
 std::optional<numeric::Certificate> certificate_from(const std::optional<pb::Job>& owner,
                                                      const pb::Job& job) {
   if (!owner || matrix_key(*owner) != matrix_key(job)) return std::nullopt;
   if (owner->options().transpose() != job.options().transpose()) return std::nullopt;
-  if (owner->attempts().rbegin()->scales() != job.attempts().rbegin()->scales()) return std::nullopt;
-  if (!owner->accuracy().has_log2_inverse_norm()) return std::nullopt;
   return certificate_in(owner->accuracy());
 }
 
@@ -203,8 +202,8 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
     if (const auto* flaw = std::get_if<AttemptFailure>(&corrected)) return {Verdict::singular, flaw->detail};
     remote = std::get<0>(std::move(corrected)), helpers = nullptr;
   }
-  remote.multiply = [this](numeric::View<const E> x, numeric::Summation summation) {
-    return count_pass(), matrix_.multiply(x, summation);
+  remote.multiply = [this, scaling = remote.scaling](numeric::View<const E> x, numeric::Summation summation) {
+    return count_pass(), matrix_.multiply(scaling, x, summation);
   };
   if (job.matrix().has_coding() && !job.matrix().has_patched()) matrix_.let_twins_share();
   remote.has_near_products = matrix_.shape().is_coded();
@@ -215,10 +214,11 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
   remote.certificate = certificate_;
   remote.seed = seed_of(job);
   if (carried_.serve_guest) {
-    carried_.serve_guest(
-        held_system<E>(services_, job,
-                       {remote, std::bind_front(&EpochRun::special_scales, this),
-                        std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &matrix_)}));
+    carried_.serve_guest(held_system<E>(
+        services_, job,
+        {remote, std::bind_front(&EpochRun::special_scales, this),
+         std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &matrix_),
+         std::bind_front(&DistributedMatrix::multiply_unscaled<E>, &matrix_, remote.scaling)}));
   }
   // Only a job that brings its matrix: a load case may borrow factors, or ride on another's passes.
   const auto for_sign =

@@ -5,7 +5,6 @@
 #include "job/protocol/packed_columns.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/protocol/saved_iterates.hpp"
-#include "job/protocol/stated_accuracy.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
 
@@ -37,7 +36,8 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
   validate(is_below(n - 1, plan.n()) && (!factors_->analysis || factors_->tiling().n() == n),
            "an attempt keeps its matrix");
   factors_->n = n;
-  factors_->keep_to(plan.origin(), {plan.links().data(), std::size_t(plan.links_size())},
+  factors_->keep_to(plan.origin(), plan.analysis_name(),
+                    {plan.links().data(), std::size_t(plan.links_size())},
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());
   factors_->shortage = Factors::Shortage::none;
@@ -238,8 +238,8 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
                              request.has_backup() ? std::optional(request.backup()) : std::nullopt};
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors.as_remote<E>();
-    system.multiply = [&](numeric::View<const E> x, numeric::Summation summation) {
-      return lane.matrix().multiply(x, summation);
+    system.multiply = [&, scaling = system.scaling](numeric::View<const E> x, numeric::Summation summation) {
+      return lane.matrix().multiply(scaling, x, summation);
     };
     system.has_near_products = input().rows().shape().is_coded();
     system.multiply_adjoint = [&](numeric::View<const E> y) {
@@ -248,16 +248,10 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
           .signed_sum;
     };
     if (fine) system.fine = fine->as_remote<E>();
-    const auto for_this_job = [&](numeric::Certificate sent) {
-      sent.judged = entry_errors_of(job);
-      if (job.accuracy().has_shown_entry_error()) sent.judged.shown = job.accuracy().shown_entry_error();
-      sent.judged.of_matrix = std::max(sent.judged.of_matrix, sent.judged.shown.value_or(0));
-      return sent;
-    };
     if (request.has_condition()) {
-      system.certificate = for_this_job({request.condition(), request.log2_inverse_norm()});
+      system.certificate = certificate_in(job.accuracy());
     } else {
-      system.await_certificate = [&] { return for_this_job(lane.await_certificate()); };
+      system.await_certificate = [&] { return lane.await_certificate(); };
     }
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);
