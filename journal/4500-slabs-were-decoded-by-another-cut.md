@@ -21,6 +21,8 @@
 | Look for old slabs when a cut is named | It misses those on workers that are down, which is the first trigger's very state |
 | Decode all slabs again at the commit | It delays every solve by a pass |
 
+My first version looked at the marks only in a commit that came by itself. A small job that came in one request, into an upload of an earlier generation, was then put off for ever. `WholeSubmissions.AreTakenIntoAnUploadOfAnEarlierGeneration` shows that.
+
 **Tests.** `ForgottenCut.*` and `UnboundJob.KeepsTheCutOfItsSlabs`, in `coded_upload_test.cpp`.
 
 **Cost.** One small write with parity for each coded upload, not measured. Nothing is read unless there was a founding or a commit.

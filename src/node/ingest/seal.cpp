@@ -395,7 +395,7 @@ pb::Job Uploads::seal_any(pb::Job job, Submission submission, bool just_opened) 
   }
   if (job.state() == pb::UPLOADING && !just_opened) {
     touch_now_and_then(id);
-    job = claims_.obtain(recall(job, submission.run));
+    job = claims_.obtain(job);
   }
   if (job.state() == pb::UPLOADING)
     job = submission.model ? seal_model(job, submission) : seal(job, submission);
@@ -404,7 +404,9 @@ pb::Job Uploads::seal_any(pb::Job job, Submission submission, bool just_opened) 
   return job;
 }
 
-pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
+pb::Job Uploads::seal(const pb::Job& found, Submission submission) {
+  const pb::Job open_job = recall(found, submission.run);
+  if (open_job.state() != pb::UPLOADING) return open_job;
   const std::string& id = open_job.id();
   const bool shares = !submission.matrix_of.empty();
   // Here as well as at the write: a rival may name another matrix now, and this one again by then.

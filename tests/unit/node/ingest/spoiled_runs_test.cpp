@@ -116,6 +116,23 @@ TEST_F(SpoiledRuns, KeepTheRoundingOfASenderThatTheVotersForget) {
   });
 }
 
+TEST(WholeSubmissions, AreTakenIntoAnUploadOfAnEarlierGeneration) {
+  Cluster cluster(1);
+  const System system("job", 20, 1);
+  std::vector<Buffer> numbers;
+  for (const Part& part : system.parts) numbers.push_back(part.bytes);
+  numbers.push_back(system.rhs.bytes);
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    cluster.etcd.roll_back(cluster.etcd.snapshot());
+    sleep_for(Seconds(60));
+    const auto submit = [&](Worker& w) {
+      return w.uploads().submit(system.submission, concatenate(numbers), {});
+    };
+    EXPECT_TRUE(cluster.at("a1", submit));
+  });
+}
+
 TEST(Drains, ThatTheWorkersHaveNotConfirmedAreNotReportedAsDone) {
   Cluster cluster(1);
   cluster.run([&] {
