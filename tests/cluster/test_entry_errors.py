@@ -80,6 +80,13 @@ def test_exact_lines_of_a_patch_do_not_hide_its_rounded_columns(n: int, exact: i
     assert state_of(base.submit(b, rows=(rows, a[rows]), cols=(cols, a[:, cols].round(7)))) == "failed"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="digits count only where most are short")
+def test_exact_columns_of_a_patch_do_not_hide_its_rounded_ones() -> None:
+    a, cols = ill_conditioned(100), np.arange(20)
+    base = farsolve.submit(a, b := a.sum(axis=1))
+    assert state_of(base.submit(b, cols=(cols, np.c_[a[:, :18], a[:, 18:20].round(7)]))) == "failed"
+
+
 def test_an_exact_row_does_not_hide_the_rounding_of_the_others() -> None:
     a, b = floating(80), np.eye(80)[0]
     base = farsolve.submit(np.trunc(a * 1e4) / 1e4, b)
