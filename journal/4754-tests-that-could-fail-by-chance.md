@@ -13,6 +13,7 @@
 | One reading of a figure that still moves | the time left, a round trip, the disks' use, the metrics | After a tenth of the upload; the least of five; two equal readings; a wait |
 | A stall of a few seconds counts as a failure | ten, in `needs.py` | More cores. That makes a stall rarer, and does not rule it out |
 
-No limit, size or seed was changed, and nothing is retried.
+No size or seed was changed, and nothing is retried. A second reader found two things that these tests no longer show. Seven healthy workers are not tried at a hang limit of 1 s, which was the race itself.
+And no wipe meets a part with one copy, which happened only by chance; `tests/unit/node/saving/one_copy_test.cpp` does that on the simulated clock.
 
 **Left as they were.** `test_the_ladder_is_climbed_once…` catches two rungs by polling, and the doctor's test believes one short measurement of a link. `test_queue.py` had its cores already.

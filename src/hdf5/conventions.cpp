@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <regex>
 
 #include "hdf5/dataset.hpp"
 
@@ -37,23 +38,37 @@ std::vector<double> complex_marks_in(hid_t dataset, const std::string& name, con
   return parts;
 }
 
+bool says_no(hid_t attribute, hid_t text_type) {
+  if (H5Sget_simple_extent_npoints(Handle(H5Aget_space(attribute))) != 1) return false;
+  std::string text(H5Tget_size(text_type), '\0');
+  if (char* held = nullptr; H5Tis_variable_str(text_type) > 0) {
+    checked(H5Aread(attribute, text_type, &held));
+    text = held ? held : "";
+    H5free_memory(held);
+  } else {
+    checked(H5Aread(attribute, text_type, text.data()));
+  }
+  return std::regex_match(text.substr(0, 16).c_str(), std::regex("(0|no?|f|false)? *", std::regex::icase));
+}
+
 // As PETSc and TRIQS mark them, or by the name of a dimension, as in netCDF.
 bool has_a_side_for_complex_parts(hid_t dataset, const std::string& name) {
   const std::vector<Index> size = size_of(dataset);
   for (const char* key : {"complex", "__complex__", "is_complex", "Complex"}) {
     if (!has(dataset, key)) continue;
     const Handle attribute(H5Aopen(dataset, key, H5P_DEFAULT)), type(H5Aget_type(attribute));
-    if (H5Tget_class(type) == H5T_STRING) return std::ranges::count(size, 2) > 0;
-    if (numbers_in(dataset, name, key, 1)[0] != 0) return true;
+    if (H5Tget_class(type) == H5T_STRING ? std::ranges::count(size, 2) > 0 && !says_no(attribute, type)
+                                         : numbers_in(dataset, name, key, 1)[0] != 0)
+      return true;
   }
   const std::vector<hobj_ref_t> dimensions = dimensions_of(dataset);
   for (std::size_t side = 0; side < size.size(); ++side) {
     if (size[side] != 2 || dimensions[side] == 0) continue;
     std::array<char, 256> path{};
     H5Rget_name(dataset, H5R_OBJECT, &dimensions[side], path.data(), path.size());
-    const std::string_view whole(path.data()), last = whole.substr(whole.rfind('/') + 1);
-    constexpr std::string_view kNames[] = {"ri", "re_im", "reim", "ReIm", "real_imag", "cmplx"};
-    if (last.find("complex") != last.npos || std::ranges::count(kNames, last) > 0) return true;
+    if (std::regex_search(path.data(),
+                          std::regex("/(ri|re(al)?_?im(ag)?|cm?plx|[^/]*complex[^/]*)$", std::regex::icase)))
+      return true;
   }
   return false;
 }

@@ -189,7 +189,8 @@ def test_the_parts_of_a_complex_load_are_no_two_cases(loads_in, configured):
     parts = np.column_stack([B, B[::-1]])
     with h5py.File("b.h5", "w") as file:
         for name, marks in (("petsc", {"complex": 1}), ("triqs", {"__complex__": "1"}),
-                            ("flagged", {"is_complex": True}), ("real", {"complex": 0})):
+                            ("flagged", {"is_complex": True}), ("real", {"complex": 0}),
+                            ("denied", {"complex": "False"})):
             file.create_dataset(name, data=parts).attrs.update(marks)
     with netCDF4.Dataset("b.nc", "w") as file:
         for side, length in ("dof", N), ("complex", 2), ("case", 2):
@@ -198,7 +199,7 @@ def test_the_parts_of_a_complex_load_are_no_two_cases(loads_in, configured):
             file.createVariable(f"by_{side}", "f8", ("dof", side))[:] = parts
     for name in "b.h5:petsc", "b.h5:triqs", "b.h5:flagged", "b.nc:by_complex":
         assert "parts of complex numbers" in str(loads_in(name)), name
-    for name in "b.h5:real", "b.nc:by_case":
+    for name in "b.h5:real", "b.h5:denied", "b.nc:by_case":
         assert loads_in(name) == pytest.approx(parts)
     with h5py.File("b.h5") as file, pytest.raises(farsolve.InvalidInput, match="parts of complex numbers"):
         farsolve.solve(A, file["petsc"])

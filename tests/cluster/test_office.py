@@ -125,9 +125,10 @@ def test_a_proxy_and_a_port_forward_carry_a_solve_unless_they_are_set_wrongly(cl
 
 def test_a_refused_password_is_not_sent_again(cluster: Cluster, scratch: Path) -> None:
     with serving(Relay(cluster, secret=b"ann:word")) as proxy:
+        began = time.monotonic()
         refusal = in_office(cluster, scratch, f'proxy = "http://ann:old@{proxy.address}"').run("list")
         assert refusal.code == UNAVAILABLE and "valid user and password" in refusal.stderr
-        assert 1 <= len(proxy.refusals) <= 3  # another goes for each second that the proxy takes
+        assert 1 <= len(proxy.refusals) <= 1 + time.monotonic() - began  # one a second, until one is refused
         proxy.greeting = b"HTTP/1.1 100 Continue\r\n\r\n"
         in_office(cluster, scratch, f'proxy = "http://ann:word@{proxy.address}"').run("list").checked()
 

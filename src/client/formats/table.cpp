@@ -55,7 +55,7 @@ class Reading {
       line_ = records.line();
       if (records.is_comment()) {
         note_comment(line, records.cells());
-        if (rows == 0 && headings_ == 0) line_above_ = line.substr(line.find_first_of("#%!") + 1);
+        if (rows == 0 && headings_ == 0) note_line_above(line.substr(line.find_first_of("#%!") + 1));
         continue;
       }
       if (records.is_blank() && !(cols == 1 && line == "\"\"")) {
@@ -76,7 +76,7 @@ class Reading {
       keep_chosen(cells);
       if (rows == 0 && !skip_ && (is_heading(cells) || heads_an_index)) {
         for (FinerSplit& finer : finer_splits_) finer.add_heading(line);
-        empty_row_ = 0, line_above_ = line;
+        empty_row_ = 0, note_line_above(line);
         if (!heads_an_index) note_skipped(line, cells);
         continue;
       }
@@ -130,7 +130,9 @@ class Reading {
              k + 1, file_->name(), first + 1, cols);
     }
     check_no_column_may_be_coordinates();
-    if (!heads_complex_parts(line_above_)) return;
+    if (std::ranges::none_of(lines_above_,
+                             [&](const std::string& line) { return heads_complex_parts(cells_of(line)); }))
+      return;
     refuse(
         *file_,
         "has columns that are headed as the parts of complex numbers; write each as one, such as 1.5-2j, or "
@@ -264,22 +266,38 @@ class Reading {
   std::string first_line;
 
  private:
-  void check_no_column_may_be_coordinates() const {
+  // A line of units or a rule may stand between the headings and the numbers.
+  void note_line_above(std::string_view line) {
+    constexpr std::size_t kMostLines = 4;
+    if (lines_above_.size() == kMostLines) lines_above_.erase(lines_above_.begin());
+    lines_above_.emplace_back(line);
+  }
+
+  // Without the units that stand apart.
+  std::vector<std::string_view> cells_of(std::string_view heading) const {
     std::vector<std::string_view> cells;
-    split_into_cells(line_above_, delimiter_.sign, cells);
+    split_into_cells(heading, delimiter_.sign, cells);
     std::erase_if(cells,
                   [](std::string_view cell) { return cell.starts_with('[') || cell.starts_with('('); });
-    const auto found = std::ranges::find_if(cells, is_heading_of_coordinates);
-    // Between spaces, each word of a title is a cell.
-    const bool are_headings = delimiter_.sign != ' ' || std::ssize(cells) == cols;
+    return cells;
+  }
+
+  void check_no_column_may_be_coordinates() const {
     const auto doubt = [&](const std::string& column) {
       refuse(*file_,
              "has a column {}, which may hold coordinates; name those that hold the numbers, as in "
              "{}:columns={}-{}, which keeps it",
              column, file_->name(), 1 + has_an_index(), cols);
     };
-    if (found != cells.end() && are_headings && !are_numbered_cases(cells))
-      doubt(fmt::format("headed {:?}", *found));
+    for (const std::string& line : lines_above_) {
+      const std::vector<std::string_view> cells = cells_of(line);
+      const auto found = std::ranges::find_if(cells, is_heading_of_coordinates);
+      // Between spaces, each word of a title is a cell.
+      const bool are_headings =
+          (delimiter_.sign != ' ' && &line == &lines_above_.back()) || std::ssize(cells) == cols;
+      if (found != cells.end() && are_headings && !are_numbered_cases(cells))
+        doubt(fmt::format("headed {:?}", *found));
+    }
     const auto loads = std::span(nodal_).subspan(has_an_index());
     const auto nodal = std::ranges::find_if(loads, &NodalValues::are_possible);
     if (nodal != loads.end() && std::ranges::any_of(loads, &NodalValues::differ_within_a_node))
@@ -287,8 +305,14 @@ class Reading {
           fmt::format("{} whose numbers repeat as a node's do", nodal - loads.begin() + 1 + has_an_index()));
   }
 
+  // A comment or an earlier line may be a title, such as "node forces". So there the numbers must fit too.
   bool is_headed_as_labels(Index column) const {
-    return column < std::ssize(heads_labels_) && heads_labels_[column];
+    if (column < std::ssize(heads_labels_) && heads_labels_[column]) return true;
+    return (is_whole_[column] || ascends_[column]) &&
+           std::ranges::any_of(lines_above_, [&](const std::string& line) {
+             const std::vector<std::string_view> cells = cells_of(line);
+             return std::ssize(cells) == cols && is_heading_of_labels(cells[column]);
+           });
   }
 
   // Labels seldom follow numbers, so that takes more rows, and fractions in another column.
@@ -362,12 +386,6 @@ class Reading {
     first_is_positions_ = are_positions(cells);
     first_row_line_ = line_;
     first_line = fmt::format("{:?} on line {}", line.substr(0, kMostQuoted), line_);
-    // numpy writes its header as a comment. Between spaces, only the first word tells that from a remark.
-    if (std::vector<std::string_view> words; headings_ == 0) {
-      split_into_cells(line_above_, delimiter_.sign, words);
-      if (std::ssize(words) == cols)
-        note_labels(std::span(words).first(delimiter_.sign == ' ' ? std::min<Index>(1, cols) : cols));
-    }
     // R's write.table has no cell above its quoted index.
     if (headings_ == cols - 1 && line.starts_with("\"1\"") && !skipped_.empty() &&
         skipped_.back().text.starts_with('"'))
@@ -391,13 +409,9 @@ class Reading {
     numbers_ += doubtful_heading_.cells > 0;
     headings_ = std::ssize(cells);
     first_is_unnamed_ = !cells.empty() && cells[0].empty();
-    note_labels(cells);
-    return true;
-  }
-
-  void note_labels(std::span<const std::string_view> headings) {
     heads_labels_.clear();
-    for (const std::string_view cell : headings) heads_labels_.push_back(is_heading_of_labels(cell));
+    for (const std::string_view cell : cells) heads_labels_.push_back(is_heading_of_labels(cell));
+    return true;
   }
 
   void parse(const std::vector<std::string_view>& cells, std::vector<CellValue>& row) {
@@ -424,12 +438,15 @@ class Reading {
     split_numbers_.add(row, delimiter_.sign == ' ');
     last_ = row[0].real;
     if (rows == 2) second_ = last_;
-    if (rows == 1) first_row_ = row, counts_.assign(row.size(), true), is_whole_ = counts_;
+    if (rows == 1)
+      first_row_ = row, counts_.assign(row.size(), true), is_whole_ = ascends_ = counts_,
+      latest_.assign(row.size(), 0);
     for (std::size_t k = 0; k < row.size(); ++k) {
       const double first = first_row_[k].real;
       if ((first != 0 && first != 1) || row[k].real != first + double(rows - 1) || row[k].imaginary)
         counts_[k] = false;
       if (row[k].real != std::floor(row[k].real) || row[k].imaginary) is_whole_[k] = false;
+      if (row[k].real <= std::exchange(latest_[k], row[k].real)) ascends_[k] = false;
     }
   }
 
@@ -438,8 +455,9 @@ class Reading {
   std::optional<Index> skip_;
   Mark delimiter_, decimal_;
   Index line_ = 0, first_row_line_ = 0, numbers_ = 0;
-  Index headings_ = 0;      // in the last line above the numbers
-  std::string line_above_;  // the last heading, or without one the last comment, as numpy writes a header
+  Index headings_ = 0;  // in the last line above the numbers
+  std::vector<std::string>
+      lines_above_;  // the last headings, and the comments before them, where numpy writes its header
   bool has_empty_column_ = false;
   std::size_t hash_ = 0;
   struct {
@@ -470,8 +488,9 @@ class Reading {
   std::array<Numbering, 16> leading_;
   std::array<NodalValues, 16> nodal_;
   std::vector<CellValue> first_row_;
-  double second_ = 0, last_ = 0;                        // in the first column
-  std::vector<bool> counts_, is_whole_, heads_labels_;  // for each column
+  double second_ = 0, last_ = 0;                                  // in the first column
+  std::vector<bool> counts_, is_whole_, ascends_, heads_labels_;  // for each column
+  std::vector<double> latest_;                                    // likewise
 };
 
 // It has read the file.

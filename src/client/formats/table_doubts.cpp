@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 #include <numeric>
 
 namespace farsolve::client {
@@ -164,23 +163,37 @@ void TouchingFields::add(std::string_view cell) {
   if (std::string& first = whole > kLongestWholePart ? unlikely_ : possible_; first.empty()) first = cell;
 }
 
-bool heads_complex_parts(std::string_view line) {
-  std::string spaced(line);
-  std::ranges::replace_if(
-      spaced, [](char c) { return std::strchr(",;\t\"{}|", c) != nullptr; }, ' ');
-  const std::vector<std::string> words = words_of(spaced);
-  const auto has = [&](std::initializer_list<std::string_view> any) {
-    return std::ranges::find_first_of(words, any) != words.end();
+bool heads_complex_parts(std::span<const std::string_view> headings) {
+  using Words = std::vector<std::string>;
+  using Names = std::initializer_list<std::string_view>;
+  const auto without = [](Words words, Names names) {
+    std::erase_if(words, [&](const std::string& word) {
+      return std::ranges::any_of(names, [&](std::string_view name) {
+        return name.ends_with('*') ? word.starts_with(name.substr(0, name.size() - 1)) : word == name;
+      });
+    });
+    return words;
   };
-  const auto is_imaginary = [](std::string_view word) { return word.starts_with("imagin"); };
-  return (has({"re", "real", "realteil", "r"}) &&
-          (has({"im", "imag", "img", "i"}) || std::ranges::any_of(words, is_imaginary))) ||
-         (has({"abs", "mag", "magnitude", "amp", "amplitude", "modulus", "betrag"}) &&
-          has({"phase", "arg", "angle", "ang"}));
+  std::vector<Words> cells;
+  for (const std::string_view heading : headings) {
+    const std::string_view name = heading.substr(0, heading.find_first_of("([{"));
+    if (Words words = without(words_of(name), {"part", "parts", "and", "deg", "rad"}); !words.empty())
+      cells.push_back(std::move(words));
+  }
+  // Two neighbours name the parts, and are otherwise alike.
+  const auto has_pair = [&](Names first, Names second) {
+    return std::ranges::adjacent_find(cells, [&](const Words& left, const Words& right) {
+             const Words rest = without(left, first);
+             return rest != left && rest != right && rest == without(right, second);
+           }) != cells.end();
+  };
+  return has_pair({"r", "re", "real*"}, {"i", "im", "img", "imag*"}) ||
+         has_pair({"abs", "mag", "magnitude", "amp", "amplitude", "modulus", "betrag", "d", "b", "db"},
+                  {"phase", "arg", "angle", "ang"});
 }
 
 bool is_heading_of_labels(std::string_view cell) {
-  constexpr std::string_view kWords[] = {"node", "nodes", "nodeid", "nodeno", "nid", "dof",   "id",
+  constexpr std::string_view kWords[] = {"node", "nodes", "nodeid", "nodeno", "nid", "dof",   "dofs", "id",
                                          "ids",  "index", "idx",    "no",     "nr",  "label", "row"};
   constexpr std::string_view kFillers[] = {"number", "num", "point", "grid", "element", "vertex", "global"};
   const auto is_telling = [&](std::string_view word) { return std::ranges::count(kWords, word) > 0; };

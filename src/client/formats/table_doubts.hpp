@@ -88,7 +88,7 @@ class TouchingFields {
 };
 
 // Such as "Re,Im", "p_real p_imag" and "magnitude;phase".
-bool heads_complex_parts(std::string_view line);
+bool heads_complex_parts(std::span<const std::string_view> headings);
 // Such as "node", "Node ID" and "dof".
 bool is_heading_of_labels(std::string_view cell);
 // Such as "x", "Z [m]", "xcoord" and "Points:0".

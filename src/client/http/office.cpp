@@ -12,7 +12,10 @@ constexpr Seconds kSlice{0.01};
 // A thread that wakes late by so much loses nothing.
 constexpr Seconds kSavedUp{0.05};
 // A proxy refuses a password at once, but answers a good one only when it has reached the worker.
-constexpr Seconds kLongestLogin{1}, kAfterRefusal{300};
+constexpr Seconds kLongestLogin{1};
+// A password that has worked may only have met an outage of the directory. Then it is tried again well within
+// an upload's patience.
+constexpr Seconds kAfterRefusal{300}, kAfterRefusalOfAGoodOne{15};
 
 std::optional<std::string> without_escapes(std::string_view text) {
   std::string plain;
@@ -42,7 +45,8 @@ bool ProxyLogin::take_turn(Instant now) {
 }
 
 void ProxyLogin::note_reply(bool is_refusal, Instant now) {
-  if (is_refusal) next_turn_at_ = now + kAfterRefusal;
+  if (is_refusal) next_turn_at_ = now + (has_worked_ ? kAfterRefusalOfAGoodOne : kAfterRefusal);
+  if (!is_refusal) has_worked_ = true;
   state_ = is_refusal ? State::refused : State::taken;
 }
 

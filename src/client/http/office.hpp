@@ -13,7 +13,7 @@
 namespace farsolve::client {
 
 // A directory locks an account after a few wrong passwords. So until the proxy has taken one, tunnels ask in
-// turn, and one that it has refused is not sent again for minutes. Any number of threads may use it.
+// turn, and one that it has refused is not sent again soon. Any number of threads may use it.
 class ProxyLogin {
  public:
   bool take_turn(Instant now);
@@ -24,6 +24,7 @@ class ProxyLogin {
   enum class State { untried, taken, refused };
 
   std::atomic<State> state_ = State::untried;  // no lock, which a fork could leave taken
+  std::atomic<bool> has_worked_ = false;
   std::atomic<Instant> next_turn_at_ = Instant::min();
 };
 

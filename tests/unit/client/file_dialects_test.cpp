@@ -86,12 +86,14 @@ TEST(Tables, AComplexLoadIsNeverTakenForTwoCases) {
   EXPECT_EQ(read("1.5;2.5j\n2.5;3.5\n0.5;1.5j\n"), "1.5|0|0|2.5; 2.5|0|3.5|0; 0.5|0|0|1.5");
   EXPECT_EQ(read("1.5 0+2j\n2.5 0+3j\n0.5 0+1j\n"), "1.5|0|0|2; 2.5|0|0|3; 0.5|0|0|1");
   const std::string rows = "\n1.5,2.5\n0.25,3.5\n4.5,1.5\n";
-  for (const char* heading :
-       {"Re,Im", "p_real,p_imag", "Re(f),Im(f)", "# real,imaginary", "ReP,ImP", "Magnitude,Phase [deg]"}) {
+  for (const char* heading : {"Re,Im", "Re,Im\nkN,kN", "realpart,imagpart", "dB,phase", "p_real,p_imag",
+                              "Re(f),Im(f)", "# real,imaginary", "ReP,ImP", "Magnitude,Phase [deg]"}) {
     EXPECT_THAT(read(heading + rows), HasSubstr("parts of complex numbers")) << heading;
     EXPECT_EQ(read(heading + rows, "columns=1-2"), "1.5 2.5; 0.25 3.5; 4.5 1.5") << heading;
   }
-  for (const char* heading : {"real estate,impact", "phase 1,phase 2", "dead,wind", "# one row,per node"})
+  for (const char* heading :
+       {"real estate,impact", "# Real bridge, stage I", "# modulus 210 GPa, skew angle 30", "phase 1,phase 2",
+        "dead,wind", "# one row,per node"})
     EXPECT_EQ(read(heading + rows), "1.5 2.5; 0.25 3.5; 4.5 1.5") << heading;
 }
 
@@ -104,13 +106,14 @@ TEST(Tables, FieldsThatTouchAreNoExponent) {
 }
 
 TEST(Tables, AColumnThatIsHeadedAsLabelsOrPlacesIsNoLoadWhateverItHolds) {
-  for (const char* heading : {"dof,load", "DoF,load", "Global DoF,load", "# dof,load", "Node ID,load",
-                              "x (\u00b5m),load", "z [feet],load"}) {
+  for (const char* heading : {"dof,load", "dofs,load\n-,kN", "x,load\nm,kN", "DoF,load", "Global DoF,load",
+                              "# dof,load", "Node ID,load", "x (\u00b5m),load", "z [feet],load"}) {
     const std::string text = heading + "\n1.1,2.5\n1.2,3.5\n2.1,1.5\n"s;
     EXPECT_THAT(read(text), HasSubstr("columns=")) << heading;
     EXPECT_EQ(read(text, "columns=2"), "2.5; 3.5; 1.5") << heading;
   }
   EXPECT_THAT(read("# dof load\n1.1 2.5\n1.2 3.5\n2.1 1.5\n"), HasSubstr("columns="));
+  EXPECT_EQ(read("# node forces\n3.5 2.5\n1.25 3.5\n2.5 1.5\n"), "3.5 2.5; 1.25 3.5; 2.5 1.5");
   EXPECT_EQ(read("# per node\n1.1 2.5\n1.2 3.5\n2.1 1.5\n"), "1.1 2.5; 1.2 3.5; 2.1 1.5");
 }
 

@@ -37,6 +37,9 @@ TEST(Proxy, OneTunnelAtATimeTriesAPasswordUntilItIsTaken) {
   EXPECT_TRUE(login.take_turn(at(400)));
   login.note_reply(/*is_refusal=*/false, at(400));
   EXPECT_TRUE(login.take_turn(at(400)) && login.take_turn(at(400)));
+  login.note_reply(/*is_refusal=*/true, at(500));
+  EXPECT_FALSE(login.take_turn(at(505)));
+  EXPECT_TRUE(login.take_turn(at(520)));
 }
 
 }  // namespace
