@@ -25,7 +25,7 @@ struct Generated {
     client::Submission submission;
     submission.matrix = instead ? instead : &a, submission.rhs = &a.rhs();
     submission.rhs_comes_with_rows = true, submission.method = method;
-    return solve(submission, {3, memory}, observer);
+    return solve(submission, {}, {3, memory}, observer);
   }
 
   std::vector<double> entries() const {
