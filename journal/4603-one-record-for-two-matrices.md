@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 |---|---|---|
-| A restore set a job aside, and the admin deleted it. The cluster's own matrix of that id then lost its manifest and its patch | The id's one record was that of the other upload, and was judged by the uses of both | Every judgement begins with `in_upload()`: of manifests, patches, factors, looks and expiries |
+| A restore set a job aside, and the admin deleted it. The cluster's own matrix of that id then lost its manifest and its patch | The id's one record was that of the other upload, and was judged by the uses of both | Every judgement begins with `in_upload()`: of manifests, patches, factors, pins, looks and expiries |
 | A restored pin on a patched matrix counted as evicted for good | Only a job's own patch lost its mark of eviction | `record_as_whole()` clears the marks of all that the restore has checked |
 | After a restore gave back a matrix's blocks, `status` still denied them | For a job that it knew, the restore wrote nothing | The same call |
 | A job that was solved but not acknowledged came back as `--keep none`, and with `stored: true` | It was treated as one that has ended without its matrix | It keeps its options, and its matrix is entered as unreadable |

@@ -8,7 +8,7 @@
 
 **Fix.** Together they now ask for both: `Retention::held_cache`. That covers a load case that awaits its acknowledgement too. Asking for parity outright would have been one line, but would let any reader force parity onto short disks, which no claim counts.
 
-**Tests.** `Matrices.AnOpenLoadCaseDoesNotKeepACacheFromGettingItsParityBack` and `Matrices.AnOpenLoadCaseMakesNoParityForACacheOnShortDisks`.
+**Test.** `Matrices.ACacheWithAnOpenLoadCaseGetsItsParityOnceTheDisksHaveRoomAndNoSooner`.
 
 **Cost.** None beyond the repair that the cache would have had anyway.
 

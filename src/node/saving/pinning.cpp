@@ -86,7 +86,8 @@ class Pinning : PinServices {
   }
 
   void hold() {
-    const control::SeenMatrix seen = table.matrices().get(control::matrix_id_of(job_));
+    const control::Matrix seen =
+        in_upload(table.matrices().get(control::matrix_id_of(job_)), control::upload_of(job_.matrix()));
     if (order_.keep_s > 0 && !tenure_of(seen, settings, control::time_for_expiry_s()).pinned)
       check_room_for_long_jobs();
     if (!jobs.check_matrix_is_stored(job_, seen)) return ask_for_parts();
@@ -165,6 +166,11 @@ class Pinning : PinServices {
     // Its record has not heard that the time was over, and the pin would show it as stored.
     for (bool is_recorded = false; !is_recorded;) {
       const control::SeenMatrix seen = table.matrices().get(id);
+      const std::uint64_t upload = control::upload_of(job_.matrix());
+      if (seen.record && control::upload_of(seen.record->stored()) != upload) {
+        table.matrices().record_look_at_patch(id, upload, true);
+        break;
+      }
       is_recorded = !seen.record || table.matrices().record_look(
                                         id, seen, control::MatrixTable::Gaps::on_all_workers, settings);
     }

@@ -667,20 +667,7 @@ TEST_F(Matrices, ALoadCasePinsACacheWithParityAndItCountsOnce) {
   });
 }
 
-TEST_F(Matrices, AnOpenLoadCaseDoesNotKeepACacheFromGettingItsParityBack) {
-  cluster.run([&] {
-    solve("job");
-    cluster.at("a1", [](Worker& w) { return w.uploads().create("open", {160}, "job", {}, {}, {true}); })
-        .value();
-    wipe({"b1", "c1", "d1"});
-    sleep_for(Seconds(100));
-    for (const store::Holding& part : parts()) ASSERT_TRUE(part.protected_fully);
-    wipe({"a2", "b2", "c2"});
-    EXPECT_EQ(solve("case", {}, "job").state(), pb::SOLVED);
-  });
-}
-
-TEST_F(Matrices, AnOpenLoadCaseMakesNoParityForACacheOnShortDisks) {
+TEST_F(Matrices, ACacheWithAnOpenLoadCaseGetsItsParityOnceTheDisksHaveRoomAndNoSooner) {
   cluster.leave_no_room_for_parity_of_caches();
   cluster.run([&] {
     solve("job");
@@ -688,8 +675,12 @@ TEST_F(Matrices, AnOpenLoadCaseMakesNoParityForACacheOnShortDisks) {
         .value();
     wipe({"b1"});
     sleep_for(Seconds(100));
-    EXPECT_EQ(parts().size(), kParts);
+    ASSERT_EQ(parts().size(), kParts);
     for (const store::Holding& part : parts()) EXPECT_TRUE(part.has_its_copies && !part.protected_fully);
+    for (const char* name : kWorkers) cluster.world.node(name).drive().set_capacity(kGiB);
+    sleep_for(Seconds(700));
+    EXPECT_EQ(status("open").job.state(), pb::UPLOADING);
+    EXPECT_EQ(std::ranges::count(parts(), true, &store::Holding::protected_fully), Index(kParts));
   });
 }
 

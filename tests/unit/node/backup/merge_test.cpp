@@ -1,8 +1,10 @@
 // What a restore, an import and an old database each make of pins and of the matrices' records.
 #include "control/jobs/matrix_findings.hpp"
 #include "control/jobs/pins.hpp"
+#include "control/jobs/retention.hpp"
 #include "node/backup/coming_back.hpp"
 #include "node/backup/restore.hpp"
+#include "node/saving/pinning.hpp"
 #include "store/coding/block_name.hpp"
 #include "tests/unit/node/faults/histories.hpp"
 
@@ -157,7 +159,27 @@ TEST_P(Merges, AJobThatIsSetAsideTakesOnlyItsOwnMatrixAlong) {
     erase(kept_as), sleep_for(kTimeToCollect), replace_a_disk();
     EXPECT_THAT(blocks_in(bucket), IsEmpty());
     EXPECT_TRUE(matrix("dam").is_usable());
+    const auto of_manifest = [&](Worker& w) {
+      return control::retention_of(bucket_name("manifest", "dam"), w.table().etcd(), cluster.settings);
+    };
+    EXPECT_EQ(ask(of_manifest).value(), Retention::keep);
     expect_close(solve_load_case("wind", "dam", 2), x);
+  });
+}
+
+TEST_P(Merges, PinningOneMatrixOfAnIdThatIsGoneLeavesTheOtherAlone) {
+  cluster.run([&] {
+    leave_the_few_behind(), solve("dam", 1, kWeekS);
+    const Backup backup = back_up();
+    go_on_with_the_few(), solve("dam", 2);
+    const std::string kept_as = restore(backup, "dam");
+    lose(listed("dam")->matrix().bucket());
+    at_worker([&](Worker& w) {
+      const PinServices services{w.table(), w.store(), w.members(), w.records(), w.jobs(), cluster.settings};
+      return pin_matrix(services, "dam", {.keep_s = 1000, .can_send = true});
+    });
+    EXPECT_FALSE(matrix("dam").is_usable());
+    EXPECT_TRUE(matrix(kept_as).is_usable());
   });
 }
 
