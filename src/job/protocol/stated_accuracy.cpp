@@ -51,8 +51,11 @@ double reported_entry_error(const pb::Job& job) {
 
 std::uint64_t seed_of(const pb::Job& job) {
   const pb::StoredMatrix& matrix = job.matrix();
-  return checksum(fmt::format("{}{}{}{}", fmt::join(matrix.manifest().digests(), ""),
-                              fmt::join(matrix.computed().file().digests(), ""),
+  // The digests of slabs are keyed by the job's id.
+  const std::string stored = matrix.has_coding()
+                                 ? std::to_string(job.n())
+                                 : fmt::format("{}", fmt::join(matrix.manifest().digests(), ""));
+  return checksum(fmt::format("{}{}{}{}", stored, fmt::join(matrix.computed().file().digests(), ""),
                               matrix.computed().parameter(), matrix.patched().identity()));
 }
 

@@ -19,6 +19,14 @@ double size_of(std::span<const Candidate<E>> candidates, Index k) {
   return double(size / candidates[k].trial->unit);
 }
 
+// ‖S⁻¹‖∞ is at least this. Where one row gathers many loads, the 1-norm is far less.
+double by_rows(const Scaling& scaling, const InverseNorms& inverse) {
+  int heaviest = scaling.weight_exponent(0);
+  for (Index j = 0; j < std::ssize(scaling.col_exponents); ++j)
+    heaviest = std::max(heaviest, scaling.weight_exponent(j));
+  return double(inverse.weighted * wide_power_of_two(-heaviest));
+}
+
 // ‖|S⁻¹|·g‖∞ for each column, from the row that moves most under g in shares of either sign.
 template <Entry E>
 std::vector<double> felt_most(const RemoteSystem<E>& system, const Matrix<double>& g) {
@@ -55,8 +63,9 @@ int digits_for(double magnification) {
 template <Entry E>
 int digits_needed(const Tools<E>& tools, const InverseNorms& inverse,
                   std::span<const Candidate<E>> candidates, std::span<const Refinement<E>> refinements) {
+  const double magnification = std::max(inverse.scaled, by_rows(tools.system.scaling, inverse));
   const auto bound_of = [&](Index k) {
-    return digits_for(inverse.scaled * candidates[k].errors.largest_terms / size_of(candidates, k));
+    return digits_for(magnification * candidates[k].errors.largest_terms / size_of(candidates, k));
   };
   int digits = 0, highest = 0;
   std::vector<Index> open;

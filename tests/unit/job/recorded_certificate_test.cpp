@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "job/protocol/batch.hpp"
+#include "job/protocol/stated_accuracy.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -18,6 +19,15 @@ TEST(RecordedCertificate, ServesNothingIfAnEarlierReleaseWroteItsNorms) {
   overwritten.set_log2_inverse_norm(2);
   EXPECT_FALSE(certificate_in(earlier).serves({}, scaling));
   EXPECT_FALSE(certificate_in(overwritten).serves({}, scaling));
+}
+
+TEST(Seed, OfACodedMatrixDoesNotDependOnItsKeyedSums) {
+  pb::Job one, other;
+  one.mutable_matrix()->mutable_manifest()->add_digests("one");
+  other.mutable_matrix()->mutable_manifest()->add_digests("other");
+  EXPECT_NE(seed_of(one), seed_of(other));
+  for (pb::Job* job : {&one, &other}) job->mutable_matrix()->mutable_coding()->set_strips(1);
+  EXPECT_EQ(seed_of(one), seed_of(other));
 }
 
 }  // namespace
