@@ -10,6 +10,7 @@
 #include <map>
 #include <vector>
 
+#include "core/median.hpp"
 #include "numeric/common_factor.hpp"
 #include "numeric/entry.hpp"
 #include "numeric/former_singles.hpp"
@@ -217,6 +218,27 @@ SumRounding rounding_of_sum(Numbers line) {
   return sum;
 }
 
+// Of a line that has been multiplied by the factor since.
+SumRounding rounding_of_sum(std::span<const double> line, double factor) {
+  std::vector<double> earlier;
+  for (const double entry : line) {
+    if (std::isnormal(entry)) earlier.push_back(without_noise(std::abs(entry) / factor));
+  }
+  SumRounding sum = rounding_of_sum(numbers_in(earlier));
+  sum.most *= factor, sum.typical *= factor;
+  return sum;
+}
+
+// The fraction 2⁻ᵏ of which three in four are multiples, or zero. Half of such multiples are odd.
+double unit_of_fixed_point(const Numbers& numbers) {
+  std::map<int, std::size_t> counts;
+  for (const Number& one : numbers) ++counts[std::ilogb(one.magnitude) + 1 - one.bits()];
+  const auto usual = std::ranges::max_element(counts, {}, [](const auto& each) { return each.second; });
+  std::size_t finer = 0;
+  for (auto place = counts.begin(); place != usual; ++place) finer += place->second;
+  return usual->first < 0 && 4 * finer <= numbers.size() ? std::scalbn(1., usual->first) : 0;
+}
+
 // Most are as far from the one before, as that is from the one before. Their signs may alternate, as in the
 // last load of LAPACK's condition estimator.
 bool form_a_ramp(const Numbers& loads) {
@@ -300,6 +322,9 @@ MatrixRounding rounding_of_entries(std::span<const double> entries) {
   if (!has_two_of(kFewestDigits)) return rounding;
   const double singles = share_of_singles(numbers);
   rounding.of_all = std::max(error_as_print(numbers, digits), singles == 1 ? kSingleError : 0);
+  const auto is_coarse = [](const Number& one) { return one.bits() < kBitsThatFillASingle; };
+  rounding.may_be_fixed_point =
+      singles == 1 && 2 * std::ranges::count_if(numbers, is_coarse) > std::ssize(numbers);
   rounding.of_most =
       std::max({print_of_most(numbers).error, print_behind_a_factor(numbers).error_if_floating(),
                 singles > 0.6 ? kSingleError : 0});
@@ -310,18 +335,34 @@ std::vector<SumRounding> rounding_of_sums(std::span<const double> entries, std::
   const Numbers all = numbers_in(stretches_of(entries, kEnoughForAFactor));
   const bool are_short = 2 * std::ranges::count_if(all, is_surely_short) > std::ssize(all);
   const double found = are_short ? 0 : factor_since_a_print(some_magnitudes(all));
-  const double factor = found > 0 ? found : 1;
+  const double fixed_point = are_short ? unit_of_fixed_point(all) : 0;
   std::vector<SumRounding> sums;
   for (const std::size_t length = entries.size() / lines; !entries.empty();
        entries = entries.subspan(length)) {
-    std::vector<double> earlier;
-    for (const double entry : entries.first(length)) {
-      if (std::isnormal(entry)) earlier.push_back(without_noise(std::abs(entry) / factor));
-    }
-    SumRounding& sum = sums.emplace_back(rounding_of_sum(numbers_in(earlier)));
-    sum.most *= factor, sum.typical *= factor;
+    SumRounding& sum = sums.emplace_back(rounding_of_sum(entries.first(length), found > 0 ? found : 1));
+    if (fixed_point == 0 || sum.most == 0) continue;
+    const SumRounding as_whole = rounding_of_sum(entries.first(length), fixed_point);
+    if (as_whole.most > sum.most) sum = as_whole, sum.is_fixed_point = true;
   }
   return sums;
+}
+
+LongestEntries longest_entries(std::span<const double> entries, std::int64_t lines) {
+  const std::size_t length = entries.size() / lines;
+  const Numbers all = numbers_in(entries);
+  if (all.empty()) return {};
+  const Number longest = std::ranges::max(all, {}, &Number::digits);
+  LongestEntries found;
+  std::vector<double> counts(lines);
+  auto number = all.begin();
+  for (std::size_t k = 0; k < entries.size(); ++k) {
+    if (!std::isnormal(entries[k])) continue;
+    const bool is_as_fine = number->last_place <= longest.last_place;
+    if (number->digits + is_as_fine >= longest.digits) found.places.push_back(std::int64_t(k));
+    counts[k / length] += is_as_fine, ++number;
+  }
+  found.as_fine_in_a_line = median(std::move(counts));
+  return found;
 }
 
 double rounding_between(double one, double other) {
@@ -354,6 +395,23 @@ double rounding_of_loads(std::span<const double> values) {
       2 * std::ranges::count_if(longer, is_nearly_short) < std::ssize(longer) && !follow_a_polynomial(sample))
     error = std::max(error, print_of_most(shorter).error);
   return std::max(error, error_behind_a_factor(loads, sample));
+}
+
+std::vector<double> last_places_of_typed_loads(std::span<const double> values) {
+  constexpr std::size_t kFewestDifferent = 6;
+  const std::vector<double> sample = stretches_of(values, kTooManyToType);
+  const Numbers loads = numbers_in(sample);
+  if (loads.size() < kManyNumbers || form_a_ramp(loads)) return {};
+  const int digits = std::ranges::max(loads, {}, &Number::digits).digits;
+  if (digits >= kFewestDigits || some_magnitudes(loads).size() < kFewestDifferent) return {};
+  const double finest = std::pow(10., std::ranges::min(loads, {}, &Number::last_place).last_place);
+  std::vector<double> places;
+  for (const double value : values) {
+    // A power of ten counts with the numbers under it.
+    const double floating = std::pow(10., std::ceil(std::log10(std::abs(value))) - digits);
+    places.push_back(value == 0 ? 0 : std::max(finest, floating));
+  }
+  return places;
 }
 
 }  // namespace farsolve::numeric

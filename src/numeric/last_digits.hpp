@@ -26,6 +26,8 @@ struct MatrixRounding {
   // floating point, or whole numbers that all end in zeros.
   double of_exact_print = 0;
   bool has_short_ones = false;
+  // They fit into a float32, but most are far from filling one. So they may be coarser than `of_all`.
+  bool may_be_fixed_point = false;
 };
 MatrixRounding rounding_of_entries(std::span<const double> entries);
 
@@ -34,9 +36,18 @@ struct SumRounding {
   double most = 0, typical = 0;
   bool may_be_typed = false;  // at most one has four digits or more, and they are not padded
   bool is_whole = false;
+  bool is_fixed_point = false;  // whole in a unit of 2⁻ᵏ
 };
-// Of so many lines, one after the other. All may have changed units since, by one factor.
+// Of so many lines, one after the other. All may have changed units since, by one factor. Binary
+// fixed-point numbers are whole ones in such a unit.
 std::vector<SumRounding> rounding_of_sums(std::span<const double> entries, std::int64_t lines);
+
+// The entries that give `of_all`, and those that are as fine with one digit less before the point.
+struct LongestEntries {
+  std::vector<std::int64_t> places;
+  double as_fine_in_a_line = 0;  // so many of a usual line's entries have digits down to the same place
+};
+LongestEntries longest_entries(std::span<const double> entries, std::int64_t lines);
 
 // The error of the print that makes one of the other, if there is one.
 double rounding_between(double one, double other);
@@ -44,5 +55,8 @@ double rounding_between(double one, double other);
 // As `of_all`. But loads are often typed, so they must also look computed: they differ, and are not a ramp,
 // or halves and quarters. And some may be longer.
 double rounding_of_loads(std::span<const double> loads);
+// Loads of up to three digits may count as typed, and yet be a print if they are many, differ, and are no
+// ramp. Then this is the last place that each would have had in it. Otherwise it is empty.
+std::vector<double> last_places_of_typed_loads(std::span<const double> loads);
 
 }  // namespace farsolve::numeric

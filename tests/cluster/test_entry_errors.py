@@ -100,6 +100,16 @@ def test_neither_units_nor_other_load_cases_hide_the_digits_of_loads(
     assert cluster.run("solve", system.a, scratch / "b.txt", output=system.x).code == code
 
 
+def test_loads_in_six_digits_that_are_whole_numbers_do_not_decide_x_in_silence(scratch: Path) -> None:
+    """They are the very numbers of exact whole loads, which must be solved."""
+    t = np.linspace(0, 1, 100)
+    a = 5e5 * (np.exp(-(t[:, None] - t)**2) / 100 + 1e-7 * np.eye(100))
+    np.savetxt(scratch / "b.txt", a.sum(axis=1), "%.5e")
+    assert np.array_equal(np.loadtxt(scratch / "b.txt"), a.sum(axis=1).round())
+    with pytest.warns(Warning, match="can be trusted only if the entries are good to"):
+        farsolve.solve(a, scratch / "b.txt")
+
+
 def test_a_load_case_that_shares_passes_keeps_its_own_verdict() -> None:
     refused = farsolve.submit(floating(700).round(1), b := np.eye(700)[0])
     assert state_of(refused) == "failed"
@@ -204,3 +214,12 @@ def test_an_exact_chain_that_loses_what_cutting_digits_would_is_solved() -> None
     ahead = np.roll(np.eye(50), 1, axis=1)
     chain = (100 * np.eye(50) - up[:, None] * ahead - (99 - up)[:, None] * ahead.T) / 100
     assert state_of(farsolve.submit(chain, np.ones(50))) == "solved"
+
+
+@pytest.mark.xfail(strict=True, reason="whole numbers of so few digits count as typed, even in sixteenths")
+@pytest.mark.filterwarnings("ignore")
+def test_a_sparse_net_that_was_cut_to_sixteenths_is_not_held_by_that() -> None:
+    springs = np.triu(np.tril(np.random.default_rng(1).uniform(20, 90, (140, 140)), 5), 1)
+    a = np.diag((springs + springs.T).sum(1)) - springs - springs.T
+    with pytest.raises(np.linalg.LinAlgError):
+        farsolve.solve(np.floor(16 * a) / 16, np.eye(140)[0], here=True)

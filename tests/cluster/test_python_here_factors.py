@@ -13,6 +13,7 @@ from common import Example
 from test_held import N, assert_as_scipy, numbers
 
 import farsolve
+from farsolve.job import Method
 
 
 @pytest.fixture(autouse=True)
@@ -143,3 +144,13 @@ def test_a_file_that_the_program_has_open_for_writing_serves_each_solve(scratch:
         file["K"] = a
         with farsolve.lu_factor(f"{scratch}/model.h5:K,order=C", here=True) as lu:
             assert_as_scipy(lu.solve(b), a, b)
+
+
+@pytest.mark.xfail(strict=True, raises=np.linalg.LinAlgError,
+                   reason="only the low-rank ordering of A itself mends the scales of several materials")
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("method, transpose", [("dense", False), ("low-rank", True)])
+def test_a_sound_model_of_two_materials_is_solved_by_any_method_and_transposed(
+        example: Example, method: Method, transpose: bool) -> None:
+    system = example("coating", 2000, seed=3)
+    farsolve.solve(system.a, system.b, here=True, method=method, transpose=transpose)

@@ -17,6 +17,7 @@
 #include "numeric/verdict/null_vector.hpp"
 #include "numeric/verdict/rough_factors.hpp"
 #include "numeric/verdict/rounded_body.hpp"
+#include "numeric/verdict/typed_loads.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -181,6 +182,7 @@ class Search {
     if (solved()) answer_.digits_needed = digits_needed<E>(tools_, inverse_, candidates, batch);
     if (solved() && first && look_.was_made()) judge_rounded_body(weakest());
     if (solved() && system_.entry_errors.scrutiny != Scrutiny::none) judge_faint_lines(first);
+    if (solved() && !system_.entry_errors.rhs_is_vouched_for) warn_of_typed_loads(columns, candidates);
     if (solved()) deliver(columns, candidates);
     for (const Candidate<E>& candidate : candidates) {
       if (solved() && candidate.errors.size >= kSuspectSize) warn_of_huge_x(candidate);
@@ -477,6 +479,18 @@ class Search {
   void report(const Errors& errors) {
     answer_.backward_error = std::max(answer_.backward_error, errors.normwise);
     answer_.componentwise_error = std::max(answer_.componentwise_error, errors.componentwise);
+  }
+
+  void warn_of_typed_loads(std::span<const Index> columns, std::span<const Candidate<E>> candidates) {
+    for (const Index k : ruled_by_last_digits<E>(tools_, candidates, b_, columns)) {
+      if (is_round(*candidates[k].trial)) continue;
+      answer_.warning = fmt::format(
+          "x can be trusted only if the loads are exact: right-hand side {} has so few digits that, if it "
+          "was "
+          "rounded, that is most of x. Send the loads with all their digits. {}",
+          candidates[k].rhs, kAdviceIfExact);
+      return;
+    }
   }
 
   void warn_of_huge_x(const Candidate<E>& candidate) {

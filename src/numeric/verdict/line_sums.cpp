@@ -3,17 +3,20 @@
 #include <set>
 
 #include "core/median.hpp"
+#include "numeric/verdict/exact_sums.hpp"
 
 namespace farsolve::numeric {
 namespace {
 
 // Of a line's sum, beside that of its magnitudes.
-constexpr double kArithmetic = 1e-14, kMostNoise = 1e-3, kCancelled = 0.05;
+constexpr double kMostNoise = 1e-3, kCancelled = 0.05;
 // Of the largest sum over the lowest quartile. True sums stand out at a support, and fade away from it.
 constexpr double kMostSpread = 100;
 constexpr Index kFewestLines = 8, kSpreadLines = 32, kPickedLines = 4, kNeighbours = 4;
 // Two sums are alike within this share, which happens to two of noise about once in seven times.
 constexpr double kAlike = 0.3, kAlikeByChance = 0.15, kDeviations = 4;
+// Of a unit for each entry. Cutting takes half.
+constexpr double kLeastCut = 0.3;
 
 template <Entry E>
 int sign_of_larger_part(E sum) {
@@ -70,9 +73,12 @@ bool LineSums<E>::signs_are_random(double share) const {
 // Noise would not give a line nearly the sum of the next, as a node's mass does, or of a neighbour, as a
 // smooth coefficient or a distant support does. Two lines are neighbours if they have the largest entries in
 // a line across them, so that holds in any order of the rows and of the columns. The closest two do not
-// count: the noise of a stiff spring is in the sums of both its ends.
+// count: the noise of a stiff spring is in the sums of both its ends. That of an element is in those of all
+// its nodes, so it takes three in four, unless these are the full lines of boundary elements, which cancel on
+// one side only.
 template <Entry E>
-double LineSums<E>::share_of_noise(View<const E> across) const {
+double LineSums<E>::share_of_noise(const LineSums& other) const {
+  const View<const E> across = other.spread_lines();
   const Index n = std::ssize(sums_);
   const auto are_alike = [&](Index i, Index j, double share) {
     return j >= 0 && j < n && modulus(sums_[i] - sums_[j]) < share * modulus(sums_[i]);
@@ -95,8 +101,16 @@ double LineSums<E>::share_of_noise(View<const E> across) const {
   const auto alike = double(std::ranges::count_if(
       neighbours, [&](auto pair) { return are_alike(pair.first, pair.second, kAlike); }));
   const double by_chance = kAlikeByChance * double(neighbours.size());
-  const bool is_smooth = alike > by_chance + kDeviations * std::sqrt(by_chance);
+  const bool is_smooth =
+      alike > by_chance + kDeviations * std::sqrt(by_chance) &&
+      (4 * alike >= 3 * double(neighbours.size()) || (are_full() && !other.may_be_noise()));
   return 4 * nodal >= 3 * spread_ || is_smooth ? 0 : noise_;
+}
+
+template <Entry E>
+bool LineSums<E>::are_full() const {
+  const Index entries = lines_.rows * spread_;
+  return 4 * (entries - std::count(lines_.data, lines_.data + entries, E(0))) > entries;
 }
 
 // Errors have the size that a line's last digits foretell. Supports are larger, or smaller, or more orderly.
@@ -106,7 +120,7 @@ std::optional<double> LineSums<E>::share_of_rounding() const {
       rounding_of_sums(as_reals(std::span(lines_.data, lines_.rows * lines_.cols)), lines_.cols);
   Vector<E> errors;
   std::vector<double> deviations;
-  Index supports = 0, gross = 0, zeros = 0, typed = 0, whole = 0, below = 0;
+  Index supports = 0, gross = 0, zeros = 0, typed = 0, whole = 0, below = 0, slight = 0;
   double share = 0;
   for (Index k = 0; k < lines_.cols; ++k) {
     const E sum = sums_[chosen_[k]];
@@ -116,6 +130,7 @@ std::optional<double> LineSums<E>::share_of_rounding() const {
     } else if (modulus(sum) < rounding.most && share_of(chosen_[k]) < kCancelled) {
       errors.push_back(sum), deviations.push_back(modulus(sum) / rounding.typical);
       typed += rounding.may_be_typed, whole += rounding.is_whole, below += sign_of_larger_part(sum) < 0;
+      slight += rounding.is_fixed_point && modulus(sum) < kLeastCut * rounding.most;
       share = std::max(share, share_of(chosen_[k]));
     } else {
       supports += k < spread_, gross += k < spread_ && share_of(chosen_[k]) >= kCancelled;
@@ -127,13 +142,16 @@ std::optional<double> LineSums<E>::share_of_rounding() const {
     const auto is_equal = [&](E other) { return modulus(other - one) < 1e-3 * modulus(one); };
     equal = std::max<Index>(equal, std::ranges::count_if(errors, is_equal));
   }
+  const bool have_one_sign = 16 * std::min(below, count - below) < count;
   // What leaks from typed numbers has one sign.
-  const bool are_orderly = (equal > 1 && 5 * equal > 4 * (count + zeros)) ||
-                           (2 * typed > count && 16 * std::min(below, count - below) < count);
+  const bool are_orderly =
+      (equal > 1 && 5 * equal > 4 * (count + zeros)) || (2 * typed > count && have_one_sign);
   // Another body may have true sums.
   if (4 * (supports - (2 * count > spread_ ? gross : 0)) > spread_) return 0;
   if (are_orderly) return count + zeros >= kFewestLines ? std::nullopt : std::optional(0.);
   if (count == 0 || (count >= kFewestLines && median(deviations) < 0.1)) return 0;
+  // Only cutting leaves errors of one sign, and these are too small for that.
+  if (have_one_sign && 2 * slight > count && count >= kFewestLines) return 0;
   // Such numbers count as exact, unless many sums speak against it.
   if (2 * std::max(typed, whole) > count && (count < kFewestLines || 2 * zeros > count)) return 0;
   return 2 * typed > count && median(deviations) > 3 ? 0 : share;

@@ -25,9 +25,9 @@ class LineSums {
   void show(Matrix<E> lines) { lines_ = std::move(lines); }
   View<const E> spread_lines() const { return lines_.col_range(0, spread_); }
 
-  // Sums up to this share of their lines' sizes are errors. It is zero if none are. It is shown some
-  // lines `across` these: columns, if these are rows.
-  double share_of_noise(View<const E> across) const;
+  // Sums up to this share of their lines' sizes are errors. It is zero if none are. The `other` lines
+  // are the columns, if these are rows.
+  double share_of_noise(const LineSums& other) const;
   // Likewise. It is nothing if many lines are short, and their sums prove them exact.
   std::optional<double> share_of_rounding() const;
   // The sums, with zeros for those over that share.
@@ -36,6 +36,7 @@ class LineSums {
  private:
   double share_of(Index i) const { return worst(0., modulus(sums_[i]) / sizes_[i]); }
   bool signs_are_random(double share) const;
+  bool are_full() const;
 
   Vector<E> sums_;
   std::vector<double> sizes_;

@@ -1,5 +1,7 @@
 #include "numeric/verdict/look.hpp"
 
+#include "numeric/verdict/exact_sums.hpp"
+
 namespace farsolve::numeric {
 namespace {
 
@@ -63,6 +65,8 @@ void Look<E>::take(const Products<E>& products, Index first, Index count) {
   const Matrix<E> entries =
       unscaled_columns<E>(system_.scaling, products.signed_sum.col_range(first + 1, first + 1 + count));
   rounding_ = rounding_of_entries(as_reals(std::span(entries.data, entries.rows * count)));
+  if (rounding_.of_all > 0 && sums_rule_out_a_print<E>(entries, sums_))
+    rounding_.of_all = rounding_.of_most = 0;
 }
 
 template <Entry E>

@@ -27,7 +27,8 @@ class Inspection {
     if (!rows_.mostly_vanish() && !has_penalties() && may_make_it_singular(shown.of_most))
       return {shown.of_most};
     if (!system_.multiply_adjoint || n_ < 3) return {};
-    const bool is_short = shown.has_short_ones && (shown.of_all == 0 || n_ <= kSmall);
+    const bool is_short =
+        shown.has_short_ones && (shown.of_all == 0 || shown.may_be_fixed_point || n_ <= kSmall);
     const int unsuspected = is_short ? 3 : kUsualDigits - (n_ <= kSmall);
     if (!rows_.may_be_noise() && digits_needed <= unsuspected) return {.digits = unsuspected};
     return {by_lines()};
@@ -42,7 +43,7 @@ class Inspection {
     for (const bool by_rows : {true, false}) {
       const LineSums<E>&side = by_rows ? rows_ : columns, &other = by_rows ? columns : rows_;
       // Noise would have spoilt the other side's sums too.
-      const double noise = other.mostly_vanish() ? 0 : side.share_of_noise(other.spread_lines());
+      const double noise = other.mostly_vanish() ? 0 : side.share_of_noise(other);
       const double share = std::max(noise, by_rows ? *of_rows : *of_columns);
       if (share > 0 && hold_a_translation(by_rows, side.up_to(share))) return share;
     }

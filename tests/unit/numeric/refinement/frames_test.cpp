@@ -101,8 +101,8 @@ TEST(ExactNumbers, OfACantileverWithRoundDataAreSolved) {
     EXPECT_EQ(verdict_on(round_cantilever(seed), seed), Verdict::solved) << seed;
 }
 
-// Every member's numbers are rounded alike, so their errors add up. They move x by over 15%.
-Problem simply_supported(Seed seed) {
+// Every member's numbers are rounded alike, so their errors add up. They move x by under 5%, or over 15%.
+Problem simply_supported(Seed seed, bool is_sound = false) {
   for (std::mt19937_64 random(seed);;) {
     const Index nodes = 20 + Index(random() % 60);
     const Problem beam = network(3 * nodes, 0, seed);
@@ -116,14 +116,19 @@ Problem simply_supported(Seed seed) {
     const Matrix<double> x = solve();
     saved_as("{:.6e}", held);
     const double off = distance<double>(solve(), x) / max_abs<double>(x);
-    if (off > 0.15) return held;
+    if (is_sound ? off < 0.05 : off > 0.15) return held;
   }
 }
 
 TEST(ShortNumbers, OfABeamOfEqualMembersDoNotDecideX) {
-  EXPECT_EQ(count_of_others(false, "a simply supported beam", simply_supported), 0);
+  EXPECT_EQ(
+      count_of_others(false, "a simply supported beam", [](Seed seed) { return simply_supported(seed); }), 0);
   for (const Seed seed : {2002, 2016, 2043, 2050})
     EXPECT_NE(verdict_on(simply_supported(seed), seed), Verdict::solved) << seed;
+}
+
+TEST(ShortNumbers, OfABeamThatTheyHardlyMoveAreSolvedAtLeastIfTheyAreCalledExact) {
+  expect_solved_if_called_exact("a sound beam", [](Seed seed) { return simply_supported(seed, true); });
 }
 
 TEST(ExactNumbers, OfAClampedPortalFrameAreSolvedWhateverTheSeed) {

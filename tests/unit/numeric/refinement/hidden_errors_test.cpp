@@ -186,6 +186,37 @@ TEST(NumbersWithAllTheirDigits, DoNotHoldStiffPairsByTheirSymmetricNoise) {
   }
 }
 
+// The inner nodes of an element share the error of its modulus, so many neighbours have like sums.
+TEST(NumbersWithAllTheirDigits, DoNotHoldAPlateWhoseElementsWereRoundedBeforeTheirAssembly) {
+  for (const char* form : {"{:.4g}", "{:.8g}"}) {
+    expect_all(false, fmt::format("a plate with moduli as {}", form), [&](Seed seed) {
+      constexpr Index kSide = 16, kNodes = 16;
+      const Problem plate = network(kSide * kSide, 0, seed);
+      std::mt19937_64 random(seed);
+      const auto between = [&](double least, double most) {
+        return least + (most - least) * double(random() >> 11) * 0x1p-53;
+      };
+      std::vector<Index> order(plate.n);
+      std::iota(order.begin(), order.end(), 0);
+      std::ranges::shuffle(order, random);
+      for (Index element = 0; element < 25; ++element) {
+        const auto node = [&](Index k) {
+          return order[(element / 5 * 3 + k / 4) * kSide + element % 5 * 3 + k % 4];
+        };
+        const double modulus = between(0.5, 2), printed = std::stod(fmt::format(fmt::runtime(form), modulus));
+        for (Index p = 0; p < kNodes; ++p) {
+          for (Index q = 0; q < p; ++q) {
+            const double spring = between(1.6, 2.4);
+            for (const auto& [i, j] : {std::pair(node(p), node(q)), {node(q), node(p)}})
+              plate.a(i, i) += modulus * spring, plate.a(i, j) -= printed * spring;
+          }
+        }
+      }
+      return plate;
+    });
+  }
+}
+
 TEST(NumbersWithAllTheirDigits, DoNotHoldABodyBesideAHeldOneByTheirNoise) {
   expect_all(false, "one of two bodies, with noise", [](Seed seed) {
     const Problem body("unsupported-balanced", order_for(seed), seed);

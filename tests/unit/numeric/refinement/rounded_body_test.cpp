@@ -62,6 +62,26 @@ TEST(RoundedNumbers, OfAHeldBodyAreSolved) {
   }
 }
 
+TEST(RoundedNumbers, OfAHeldBodyInFourDigitsAreSolvedAtLeastIfTheyAreCalledExact) {
+  for (const char* family : {"dam", "bridge", "thin-walled"}) {
+    expect_solved_if_called_exact(family, [&](std::uint64_t seed) {
+      return saved_as("{:.3e}", Problem(family, order_for(seed), seed));
+    });
+  }
+}
+
+TEST(ShortNumbers, OfARandomMatrixAreSolvedAtLeastIfTheyAreCalledExact) {
+  for (const char* form : {"single", "{:.2f}", "{:.3f}"}) {
+    expect_solved_if_called_exact(form, [&](std::uint64_t seed) {
+      const Index n = seed % 2 ? order_for(seed) : 5 + Index(seed % 23);
+      Problem problem(n);
+      problem.stored = gaussian(n, n, seed), problem.b = gaussian(n, 1, seed + 1);
+      for (double& number : problem.stored.buffer().as<double>()) number *= 3;
+      return saved_as(form, problem);
+    });
+  }
+}
+
 TEST(ShortNumbers, ThatAreWholeOrHaveUnderFourDigitsAreSolvedHoweverSoftTheModelIs) {
   for (const char* form : {"{:.0f}", "{:.1f}", "{:.1e}", "{:.2e}"}) {
     const auto random = [&](std::uint64_t seed) {
@@ -90,9 +110,61 @@ TEST(ShortNumbers, ThatAreWholeOrHaveUnderFourDigitsAreSolvedHoweverSoftTheModel
   EXPECT_EQ(count_of_others(true, "Hilbert's", hilbert), 0);
 }
 
+TEST(ShortNumbers, AreExactIfTheirSumsVanishAsNoPrintsWould) {
+  for (const double step : {0.01, 0x1p-20}) {
+    for (const Index reach : {5, 1000}) {
+      const auto springs = [&](std::uint64_t seed) {
+        const Problem net = network(40 + order_for(seed), reach, seed, step);
+        net.a(0, 0) += step;
+        return step == 0.01 ? saved_as("{:.2f}", net) : net;
+      };
+      EXPECT_EQ(count_of_others(true, "exact springs", springs), 0) << step << " " << reach;
+    }
+  }
+  for (const bool by_columns : {false, true}) {
+    const auto rates = [&](std::uint64_t seed) {
+      const Problem chain = network(order_for(seed), 0, seed);
+      std::mt19937_64 random(seed);
+      for (Index i = 0; i < chain.n; ++i) {
+        chain.b(i, 0) = 1, chain.a(i, i) = i % 50 == 7 ? 0.02 : 0;
+        for (Index j = 0; j < chain.n; ++j) {
+          const double rate = i == j ? 0 : double(random() % 400) / 100;
+          (by_columns ? chain.a(j, i) : chain.a(i, j)) -= rate, chain.a(i, i) += rate;
+        }
+      }
+      return saved_as("{:.2f}", chain);
+    };
+    EXPECT_EQ(count_of_others(true, "rates in hundredths", rates), 0) << by_columns;
+  }
+}
+
+TEST(ShortNumbers, InBinaryFixedPointThatLeakALittleEverywhereAreSolved) {
+  const auto springs = [](std::uint64_t seed) {
+    const Problem net = network(40 + order_for(seed), 1000, seed, 0x1p-8);
+    for (Index i = 0; i < net.n; ++i) net.a(i, i) += 0x1p-8 * double(1 + i * i % 7);
+    return net;
+  };
+  EXPECT_EQ(count_of_others(true, "exact springs", springs), 0);
+}
+
+TEST(RoundedNumbers, InBinaryFixedPointDoNotHoldAFloatingBody) {
+  const std::tuple<Index, Index, double> nets[] = {
+      {24, 1000, 4096}, {140, 1000, 4096}, {140, 5, 65536}, {140, 1000, 256}, {800, 1000, 256}};
+  for (const auto& [n, reach, per_unit] : nets) {
+    for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+      const Problem net = network(n, reach, seed);
+      for (double& entry : net.stored.buffer().as<double>()) entry = std::floor(entry * per_unit) / per_unit;
+      EXPECT_NE(verdict_on(net, seed), Verdict::solved) << n << " " << reach << " " << per_unit;
+      for (Index i = 0; i < n; i += 4) net.a(i, i) += 90;
+      EXPECT_EQ(verdict_on(net, seed), Verdict::solved) << n << " " << reach << " " << per_unit;
+    }
+  }
+}
+
 TEST(ShortNumbers, ThatMayDecideXAreRefusedUntilTheyAreCalledExact) {
   const Problem net = network(100, 5, 1, 0.01);
-  net.a(0, 0) += 0.01;
+  for (Index i = 0; i < net.n; ++i) net.a(i, i) += 0.01 * double(i % 3);
+  net.b(0, 0) = 2;
   const Answer<double> refusal = answer_to(saved_as("{:.2f}", net), 0);
   EXPECT_THAT(refusal.reason, testing::HasSubstr("--entry-error 0"));
   EXPECT_EQ(refusal.judged.shown, 5e-4);
@@ -131,6 +203,17 @@ TEST(DigitsNeeded, AreEnoughForAPrintAndAreWarnedOfAboveSeven) {
       EXPECT_LT(distance<double>(other.x, answer.x), 0.1 * max_abs<double>(answer.x)) << family;
     }
   }
+}
+
+// Each node passes on its own load and the flows of its two branches. Sources and sinks balance.
+TEST(DigitsNeeded, CountAllThatOneRowOfTheInverseGathers) {
+  const Problem tree = network(1023, 0, 1);
+  for (Index i = 0; i < tree.n; ++i) {
+    tree.a(i, i) = 1, tree.b(i, 0) = (i >= tree.n / 2 ? 1 : i >= tree.n / 4 ? -2 : 0) * std::sqrt(2.);
+    if (i > 0) tree.a((i - 1) / 2, i) = -1;
+  }
+  // Errors of 5·10⁻⁴ in the loads add up to half of x.
+  EXPECT_GE(climb_ladder(tree).digits_needed, 5);
 }
 
 // The norms alone would ask for eight: the terms are largest in rows that the inverse hardly feels.

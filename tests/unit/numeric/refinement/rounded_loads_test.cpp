@@ -39,6 +39,36 @@ TEST(RoundedNumbers, OfLoadsOnASoundSystemAreSolved) {
   }
 }
 
+TEST(ShortNumbers, OfALoadThatIsAColumnAreSolvedAtLeastIfTheyAreCalledExact) {
+  expect_solved_if_called_exact("a load that is a column", [](std::uint64_t seed) {
+    const Problem problem = saved_as("{:.9f}", Problem("condition-1e8", order_for(seed), seed));
+    for (Index i = 0; i < problem.n; ++i)
+      problem.b(i, 0) = problem.a(i, 7) = std::round(1e6 * problem.a(i, 7)) / 1e6;
+    return problem;
+  });
+}
+
+TEST(ShortNumbers, OfLoadsThatCountAsTypedGetAWarningOnlyIfTheirRoundingIsMostOfX) {
+  for (const char* form : {"{:.0e}", "{:.1e}"}) {
+    expect_no_silence(form, [&](std::uint64_t seed) {
+      Problem problem("condition-1e4", order_for(seed), seed);
+      return problem.aim_at(gaussian(problem.n, 1, seed)), with_loads_as(form, problem);
+    });
+  }
+  for (const char* family : {"dominant", "dam", "condition-1e4"}) {
+    for (const int most : {10, 99}) {
+      for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+        const Problem problem(family, order_for(seed), seed);
+        std::mt19937_64 random(seed);
+        for (Index i = 0; i < problem.n; ++i) problem.b(i, 0) = double(1 + random() % most);
+        const Answer<double> answer = answer_to(problem, seed);
+        EXPECT_EQ(answer.reason, "");
+        EXPECT_THAT(answer.warning, testing::Not(testing::HasSubstr("loads are exact"))) << family << most;
+      }
+    }
+  }
+}
+
 TEST(ShortNumbers, OfLoadsThatAreExactProductsOrRampsAreSolved) {
   const auto product = [](std::uint64_t seed) {
     Problem problem = network(order_for(seed), 3, seed, 0.01);

@@ -74,6 +74,20 @@ inline void expect_no_silence(std::string_view name, const std::function<Problem
   }
 }
 
+// For sound systems whose short numbers could be a print that decides x: each draw is solved, or else its
+// refusal names the option that solves it.
+inline void expect_solved_if_called_exact(std::string_view name,
+                                          const std::function<Problem(std::uint64_t)>& draw) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    const std::string reason = answer_to(draw(seed), seed).reason;
+    if (reason.empty()) continue;
+    EXPECT_NE(reason.find("--entry-error 0"), std::string::npos)
+        << name << ", draw " << seed << ": " << reason;
+    EXPECT_EQ(climb_ladder(draw(seed), {.entry_errors = {0, 0, Scrutiny::none, true}}).reason, "")
+        << name << ", draw " << seed;
+  }
+}
+
 // Of the systems that `draw` gives. FARSOLVE_DRAWS asks for more than the usual, from FARSOLVE_FIRST_DRAW on.
 inline Index count_of_others(bool is_solved, std::string_view name,
                              const std::function<Problem(std::uint64_t)>& draw,
