@@ -146,7 +146,7 @@ def test_a_file_that_the_program_has_open_for_writing_serves_each_solve(scratch:
             assert_as_scipy(lu.solve(b), a, b)
 
 
-@pytest.mark.xfail(strict=True, raises=np.linalg.LinAlgError,
+@pytest.mark.xfail(strict=True, raises=farsolve.JobFailed,
                    reason="only the low-rank ordering of A itself mends the scales of several materials")
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize("method, transpose", [("dense", False), ("low-rank", True)])
