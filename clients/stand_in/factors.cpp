@@ -1,5 +1,6 @@
 #include "clients/stand_in/factors.hpp"
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <map>
@@ -19,8 +20,12 @@ constexpr int64_t kBetweenThoroughSearches = 64;
 std::atomic<bool> has_held_any = false, has_failed = false;
 std::atomic<int64_t> factorisations = 0;
 std::mutex table_mutex;
+// Or a child could inherit it locked. No call of libfarsolve is made under it.
+[[maybe_unused]] const int registered =
+    ::pthread_atfork([] { table_mutex.lock(); }, [] { table_mutex.unlock(); }, [] { table_mutex.unlock(); });
 // They are never destroyed: other threads may outlive main(), and libfarsolve unpins what is left.
 auto& table = *new std::map<uint64_t, std::shared_ptr<Factors>>;  // by key
+auto& found_before = *new std::set<uint64_t>;                     // the keys that find() has attached to
 // The checksums of the arrays that a failure has left as they were, by their rows and columns.
 auto& unfactored = *new std::map<std::pair<int64_t, int64_t>, std::set<uint64_t>>;
 
@@ -120,25 +125,33 @@ std::shared_ptr<Factors> Factors::find(const char* routine, Marks marks, const f
   if (const std::lock_guard lock(table_mutex); table.contains(marks.key)) factors = table.at(marks.key);
   if (marks.key != 0 && (!factors || factors->process_ != ::getpid())) {
     const bool is_inherited = bool(factors);
-    release_superseded();  // this process may never factor one itself
+    // This process may never factor one itself. What comes a second time is kept out of sight, as in a file.
+    release_among([](const Factors& other) { return other.is_passing_through_.load(); }, Effort::little);
     farsolve_job handle = 0;
     const auto attach = [&] { return farsolve_attach(marks.job_id().c_str(), &handle); };
     const bool is_found = through_any_outage(routine, attach) == FARSOLVE_OK &&
                           has_matrix(routine, handle, n, a.type) &&
                           hold(routine, handle, false, is_inherited) == FARSOLVE_OK;
     factors = is_found ? enter(marks, a, n, handle) : (farsolve_close(handle), nullptr);
+    if (factors)
+      factors->is_passing_through_ = (std::lock_guard(table_mutex), found_before.insert(marks.key).second);
   }
   if (!factors || factors->n_ != n || factors->type_ != a.type) return say(routine, kUnknownFactors), nullptr;
   return factors;
 }
 
-void Factors::release_superseded(Effort effort) try {
+void Factors::release_superseded(Effort effort) {
+  release_among([](const Factors&) { return true; }, effort);
+}
+
+void Factors::release_among(bool (*may_go)(const Factors&), Effort effort) try {
   const bool is_thorough = ++factorisations % kBetweenThoroughSearches == 0 || effort == Effort::any;
   const auto all = (std::lock_guard(table_mutex), table);
   const auto release = [](uint64_t key) { (std::lock_guard(table_mutex), table.erase(key)); };
   std::vector<uint64_t> doubtful_keys;
   std::vector<Sought> doubtful;
   for (const auto& [key, factors] : all) {
+    if (!may_go(*factors)) continue;
     const Sought sought{factors->footprint_, [marks = Marks{key}, type = factors->type_](uint64_t bytes) {
                           return marks.include(type, bytes);
                         }};

@@ -57,13 +57,15 @@ class Factors {
   int solve(const char* routine, char trans, const farsolve_array& b, Warn warn = Warn::once);
 
  private:
+  static void release_among(bool (*may_go)(const Factors&), Effort effort);
   static std::shared_ptr<Factors> enter(Marks marks, const farsolve_array& a, int64_t n, farsolve_job handle);
 
   const int64_t n_;
   const int type_;
   const Footprint footprint_;
   const farsolve_job handle_;
-  const pid_t process_;  // whose handle it is
+  const pid_t process_;                           // whose handle it is
+  std::atomic<bool> is_passing_through_ = false;  // it was not factored here, and has come only once
   std::atomic<bool> has_warned_ = false;
 };
 

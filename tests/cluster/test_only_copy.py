@@ -56,6 +56,12 @@ def test_a_matrix_stays_pinned_while_a_forked_child_lives(cluster: Cluster, scra
         """, new_user(cluster).config)
 
 
+def test_a_child_that_is_forked_beside_small_solves_finds_nothing_locked(scratch: Path) -> None:
+    done = run(scratch, f"cc -pthread {CALLERS}/forks.c {STAND_IN} -Wl,--no-as-needed -llapack; ./a.out",
+               FARSOLVE_CONFIG="missing", OPENBLAS_NUM_THREADS=1)
+    assert done.stdout == "all is well\n"
+
+
 def test_a_second_process_holds_the_pin_when_the_first_ends(cluster: Cluster, scratch: Path) -> None:
     user = new_user(cluster)
     run_python(scratch, """
@@ -94,6 +100,21 @@ def test_a_process_that_only_solves_ends_its_own_pins_and_no_other(cluster: Clus
         """, new_user(cluster).config)
 
 
+def test_factors_that_take_turns_in_one_array_all_stay_pinned(cluster: Cluster, scratch: Path) -> None:
+    run_python(scratch, """
+        lu = a.copy("F")
+        for k in 1, 2, 3:
+            lu[:] = k * a
+            pivots = sl.lapack.dgetrf(lu, overwrite_a=True)[1]
+            np.save(f"{k}.npy", lu)
+        for k in 1, 2, 1, 2, 1:
+            lu[:] = np.load(f"{k}.npy")
+            assert np.allclose(sl.lu_solve((lu, pivots), k * a @ x, check_finite=False), x)
+        while not all(job["matrix"]["pinned"] for job in jobs()):
+            pass
+        """, new_user(cluster).config)
+
+
 def test_small_factors_in_a_large_program_are_pinned_just_while_it_has_a_copy(cluster: Cluster,
                                                                               scratch: Path) -> None:
     run_python(scratch, """
@@ -104,10 +125,11 @@ def test_small_factors_in_a_large_program_are_pinned_just_while_it_has_a_copy(cl
             if k == 0:
                 kept = work.copy()
         assert [job["matrix"]["pinned"] for job in jobs()] == [True, True, True]
-        unknown = (work.view(np.uint64) ^ np.uint64(1)).view(float)  # each counts as a further matrix
-        for k in range(66):
+        os.putenv("FARSOLVE_CONFIG", "missing")  # so these end at once
+        for k in range(64):
             with pytest.raises(Exception):
-                sl.lu_solve((unknown, pivots), x[:100], check_finite=False)
+                sl.lu_factor(a[:100, :100])
+        os.putenv("FARSOLVE_CONFIG", os.environ["FARSOLVE_CONFIG"])
         assert [job["matrix"]["pinned"] for job in jobs()] == [True, False, True]
         """, new_user(cluster).config)
 

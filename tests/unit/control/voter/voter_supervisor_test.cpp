@@ -166,7 +166,7 @@ TEST_F(Supervisors, SoDoDisksThatHang) {
     for (int voter = 0; voter < 8; ++voter) voters[voter].node.lose_power(), voters[voter].hangs = true;
     const Index last_revision = voters[7].disk.revision();
     restart({0, 1, 2, 3, 4, 5, 6, 7});
-    sleep_for(4 * kLong);
+    sleep_for(5 * kLong + kSoon);  // the caller has just stopped asking them
     for (int voter = 0; voter < 8; ++voter) voters[voter].hangs = false;
     expect_all_to_vote_after_foundings(1);
     EXPECT_EQ(seed_revision(), last_revision);
