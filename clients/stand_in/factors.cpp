@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <ctime>
 #include <map>
 #include <mutex>
 #include <set>
@@ -26,6 +27,8 @@ std::mutex table_mutex;
 // They are never destroyed: other threads may outlive main(), and libfarsolve unpins what is left.
 auto& table = *new std::map<uint64_t, std::shared_ptr<Factors>>;  // by key
 auto& found_before = *new std::set<uint64_t>;                     // the keys that find() has attached to
+// The entries of the matrices whose pins outlast their place in the table, by their jobs.
+auto& left_pinned = *new std::map<std::string, int64_t>;
 // The checksums of the arrays that a failure has left as they were, by their rows and columns.
 auto& unfactored = *new std::map<std::pair<int64_t, int64_t>, std::set<uint64_t>>;
 
@@ -42,6 +45,29 @@ int through_any_outage(const char* routine, const auto& call) {
 int hold(const char* routine, farsolve_job handle, bool pin_outlasts_program, bool parent_holds) {
   return through_any_outage(
       routine, [&] { return farsolve_hold_only_copy(handle, pin_outlasts_program, parent_holds); });
+}
+
+void note_as_left_pinned(farsolve_job handle) try {
+  char id[64], n[32];
+  if (farsolve_get(handle, "id", id, sizeof id) == FARSOLVE_OK &&
+      farsolve_get(handle, "n", n, sizeof n) == FARSOLVE_OK)
+    (std::lock_guard(table_mutex), left_pinned[id] = std::atoll(n) * std::atoll(n));
+} catch (const std::bad_alloc&) {  // it then passes for another program's
+}
+
+// A pin that ends sooner is worth waiting for.
+bool stays_pinned_for_long(const std::string& id) {
+  constexpr double kLongS = 600;
+  farsolve_job handle = 0;
+  char text[1024] = {};
+  if (farsolve_attach(id.c_str(), &handle) == FARSOLVE_OK)
+    farsolve_get(handle, "matrix", text, sizeof text), farsolve_close(handle);
+  const auto value_of = [matrix = std::string_view(text)](std::string_view key) {
+    const auto at = matrix.find(key);
+    return at == matrix.npos ? "" : matrix.data() + matrix.find_first_not_of("\": ", at + key.size());
+  };
+  return *value_of("pinned") == 't' &&
+         double(std::atoll(value_of("kept_until_s"))) > double(::time(nullptr)) + kLongS;
 }
 
 bool has_matrix(const char* routine, farsolve_job handle, int64_t n, int type) {
@@ -70,6 +96,7 @@ Factors::~Factors() {
 int Factors::secure(const char* routine, farsolve_job handle, int code, bool pin_outlasts_program) {
   if (!is_saved(code)) return code;
   const int held = hold(routine, handle, pin_outlasts_program, false);
+  if (held == FARSOLVE_OK && pin_outlasts_program) note_as_left_pinned(handle);
   return held == FARSOLVE_OK ? code : held;
 }
 
@@ -172,11 +199,16 @@ void Factors::unpin_all() {
   const auto all = (std::lock_guard(table_mutex), std::exchange(table, {}));
 }
 
-int64_t Factors::pinned_entries() {
-  const std::lock_guard lock(table_mutex);
+bool Factors::has_pinned(int64_t least_entries) {
+  std::unique_lock lock(table_mutex);
+  auto left = left_pinned;
   int64_t entries = 0;
-  for (const auto& [key, factors] : table) entries += factors->n_ * factors->n_;
-  return entries;
+  for (const auto& [key, factors] : table)
+    entries += factors->n_ * factors->n_, left.erase(Marks{key}.job_id());
+  lock.unlock();
+  for (auto each = left.begin(); each != left.end() && entries < least_entries; ++each)
+    entries += stays_pinned_for_long(each->first) ? each->second : 0;
+  return entries >= least_entries;
 }
 
 void Factors::discard(const farsolve_array& a) {

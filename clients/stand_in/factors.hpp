@@ -42,7 +42,8 @@ class Factors {
   static void release_superseded(Effort effort = Effort::little);
   // For a program that has no call to use them with.
   static void unpin_all();
-  static int64_t pinned_entries();
+  // Whether the matrices that this program has pinned have so many entries. It may ask the cluster.
+  static bool has_pinned(int64_t least_entries);
   // Deletes a matrix whose marks the program will never see.
   static void discard(const farsolve_array& a);
   // Then the program is set up rightly and well under way, and its factorisations wait through any outage.

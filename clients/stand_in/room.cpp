@@ -43,7 +43,7 @@ RoomWait::Advice RoomWait::after(int code, Marks marks) {
   const std::string message = farsolve_message();  // the end of a pin is another call
   const auto says = [&](std::string_view words) { return message.find(words) != message.npos; };
   if (is_over_quota(code) && says("kept matrices")) {
-    if (Factors::pinned_entries() == 0) return Advice::none;
+    if (!Factors::has_pinned(1)) return Advice::none;
     end_needless_pins();
     return beside_own_pins(kTimeToConfirm, marks);
   }
@@ -53,7 +53,7 @@ RoomWait::Advice RoomWait::after(int code, Marks marks) {
   if (says(kFilledByPins)) {
     end_needless_pins();
     // Smaller pins are not what is in the way, and those of others may end.
-    if (4 * Factors::pinned_entries() >= n_ * n_) return beside_own_pins(kTimeToFree, marks);
+    if (Factors::has_pinned((n_ * n_ + 3) / 4)) return beside_own_pins(kTimeToFree, marks);
   }
   return stuck_since_.reset(), Advice::try_again;
 }

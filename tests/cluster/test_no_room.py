@@ -46,6 +46,19 @@ def test_a_loop_of_pdgesv_that_keeps_its_arrays_and_has_no_pdgetrs_goes_on(short
     assert done.stdout == 3 * "0 T -1 -1\n0 T 1 1\n"
 
 
+def test_a_loop_of_pdgesv_does_not_wait_for_pins_that_it_has_asked_to_keep(new_cluster: NewCluster,
+                                                                           scratch: Path) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=0, settings={"disk_mb": 30})
+    done = run(scratch, f"""sed -e '/pdgetrs/s/call.*/b = 1/' -e '/) print/a if (info /= 0) exit' \\
+            {CALLERS}/kept_arrays.f90 >p.f90
+        mpif90.mpich -O2 p.f90 {RELINKED} -lfarsolve_scalapack -lscalapack-mpich
+        mpiexec.mpich -n 1 ./a.out 6 1400 1""", FARSOLVE_CONFIG=cluster.config, FARSOLVE_KEEP="7d",
+               **dict([MPI_IN_MEMORY]))
+    *solved, last = (int(line.split()[0]) for line in done.stdout.splitlines())
+    assert set(solved) == {0} and last == -1000 and NO_ROOM in done.stderr
+    assert sum(job["matrix"]["pinned"] for job in cluster.ask("list")) == len(solved)
+
+
 def test_no_pin_gives_way_in_a_program_that_has_pdgetrs(cluster: Cluster, scratch: Path) -> None:
     done = run(scratch, f"mpif90.mpich {CALLERS}/kept_arrays.f90 {RELINKED} -lfarsolve_scalapack"
                         " -lscalapack-mpich; mpiexec.mpich -n 2 ./a.out 4 700 2",
