@@ -42,7 +42,8 @@ class Factors {
   static void release_superseded(Effort effort = Effort::little);
   // For a program that has no call to use them with.
   static void unpin_all();
-  static int64_t pinned_entries();
+  // Whether the matrices that this program has pinned have so many entries. It may ask the cluster.
+  static bool has_pinned(int64_t least_entries);
   // Deletes a matrix whose marks the program will never see.
   static void discard(const farsolve_array& a);
   // Then the program is set up rightly and well under way, and its factorisations wait through any outage.
@@ -57,13 +58,15 @@ class Factors {
   int solve(const char* routine, char trans, const farsolve_array& b, Warn warn = Warn::once);
 
  private:
+  static void release_among(bool (*may_go)(const Factors&), Effort effort);
   static std::shared_ptr<Factors> enter(Marks marks, const farsolve_array& a, int64_t n, farsolve_job handle);
 
   const int64_t n_;
   const int type_;
   const Footprint footprint_;
   const farsolve_job handle_;
-  const pid_t process_;  // whose handle it is
+  const pid_t process_;                           // whose handle it is
+  std::atomic<bool> is_passing_through_ = false;  // it was not factored here, and has come only once
   std::atomic<bool> has_warned_ = false;
 };
 
