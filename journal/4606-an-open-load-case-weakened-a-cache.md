@@ -13,4 +13,4 @@
 **Cost.** None beyond the repair that the cache would have had anyway.
 
 **Left.** An open load case still holds its matrix against eviction, until it has been idle for two minutes while another upload waits for room. That hold is what keeps the matrix between the commit's check and its write.
-Without it a commit must take a hold of its own first, and the release before does not, so that needs the next format.
+Without it a commit must take a hold of its own first, and the release before does not, so that needs the next format. `Matrices.ACacheWithAnOpenLoadCaseIsExpectedToFailToBeEvicted` shows it.

@@ -684,6 +684,17 @@ TEST_F(Matrices, ACacheWithAnOpenLoadCaseGetsItsParityOnceTheDisksHaveRoomAndNoS
   });
 }
 
+TEST_F(Matrices, ACacheWithAnOpenLoadCaseIsExpectedToFailToBeEvicted) {
+  cluster.run([&] {
+    solve("job");
+    cluster.at("a1", [](Worker& w) { return w.uploads().create("open", {160}, "job", {}, {}, {true}); })
+        .value();
+    fill_for_a_while({kWorkers.begin(), kWorkers.end()});
+    const bool is_evicted = !matrix().stored;
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_evicted), "is_evicted");
+  });
+}
+
 TEST_F(Matrices, ALoadCaseThatExpiresLetsGoOfIt) {
   cluster.settings.upload_expiry_s = 100;
   cluster.run([&] {
