@@ -47,6 +47,10 @@ So a raw job of 250,000 pays about 420 CPU-s once, or 1.6 s on 256 cores. That i
 `tests/unit/node/faults/proof_test.cpp` has a worker use an earlier x, other scales, another cut or another matrix's part, and never stop. It does so in jobs, transposed jobs, helpers' batches, load cases, patches, held solves and both kinds of product, dense and low-rank, raw and coded. Each must be found out, and give the right answer.
 A stored mixture of two cuts gives no answer by any way, and is named. Every seed of the simulation now fails if any proof does, since the mending would hide the cause.
 With the trigger of the mixture still open, the real programs ended that case with "the stored matrix is not the one that was sent", in place of the wrong x.
+With the comparisons taken out, the products in those tests had errors of 0.07 to 0.29.
+
+We also let 186af844 store that mixture, and then upgraded. Once all workers were upgraded, a load case, a held solve and a product were each refused, and a sound matrix beside it was served. **With half of them upgraded, a load case and a held solve still gave the wrong x.** An earlier coordinator asks for no proof, and an earlier reader gives none.
+A new coordinator could have all such parts read again by new workers. Early in an upgrade that is one worker reading all of A, so jobs would not go on.
 
 ## What stays unproved
 

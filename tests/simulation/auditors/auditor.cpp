@@ -104,7 +104,7 @@ void Auditor::check_checkpoint(const pb::Job& job) {
   const auto entries = cluster_.etcd().entries(control::KeyRange::under(control::log_prefix(job.id())));
   expect(!entries.empty(), "{} has an attempt and no log", job.id());
   if (const pb::Attempt& attempt = *job.attempts().rbegin(); attempt.method() == pb::LOW_RANK)
-    return low_rank_.on_record(job, *systems_.at(attempt.factors()).system, entries);
+    return low_rank_.on_record(job, *systems_.at(attempt.factors()).system, scenario_.cut_of(job), entries);
   const auto layout = decode<wire::Layout>(entries[0]);
   History winners;
   for (const control::Entry& entry : std::span(entries).subspan(1)) {

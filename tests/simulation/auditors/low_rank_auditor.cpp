@@ -27,10 +27,11 @@ Buffer sweep(const Tiling& tiling, const std::vector<const Panel*>& slab,
 
 }  // namespace
 
-void LowRankAuditor::on_record(const pb::Job& job, const System& system,
+void LowRankAuditor::on_record(const pb::Job& job, const System& system, const codec::Cut* cut,
                                std::span<const control::Entry> log) {
   const pb::Attempt& attempt = *job.attempts().rbegin();
-  epochs_[job.epoch()] = &attempts_.try_emplace(attempt.factors(), Attempt{system, attempt}).first->second;
+  epochs_[job.epoch()] =
+      &attempts_.try_emplace(attempt.factors(), Attempt{system, attempt, cut}).first->second;
   const std::vector<PanelDigest> chain = chain_in(job, log);
   const Index steps = std::max<Index>(0, std::ssize(chain) - 1);
   expect(job.progress().checkpoint_step() == steps, "{} reports checkpoint {}, and its log has {} panels",
@@ -74,7 +75,7 @@ LowRankReplay& LowRankAuditor::replay_of(Epoch epoch, bool rounds) {
   expect(epochs_.contains(epoch), "epoch {} has panels, and is in no job's record", epoch);
   Attempt& attempt = *epochs_.at(epoch);
   std::optional<LowRankReplay>& replay = rounds ? attempt.with_rounds : attempt.replay;
-  if (!replay) replay.emplace(attempt.system, attempt.record, rounds);
+  if (!replay) replay.emplace(attempt.system, attempt.record, rounds, attempt.cut);
   return *replay;
 }
 

@@ -11,7 +11,8 @@ namespace farsolve::simulation {
 class LowRankAuditor {
  public:
   // For each write of a running job whose attempt is a low-rank one.
-  void on_record(const pb::Job& job, const System& system, std::span<const control::Entry> log);
+  void on_record(const pb::Job& job, const System& system, const codec::Cut* cut,
+                 std::span<const control::Entry> log);
   // Epochs may then be numbered afresh.
   void forget_job_table();
   void on_event(const Event& event);
@@ -26,6 +27,7 @@ class LowRankAuditor {
   struct Attempt {
     const System& system;
     const pb::Attempt record;
+    const codec::Cut* cut;
     std::optional<LowRankReplay> replay = {};  // many attempts end before their first panel
     std::optional<LowRankReplay> with_rounds = {};
     // Some worker got other numbers for a skeleton task. From then on only digests can be judged.

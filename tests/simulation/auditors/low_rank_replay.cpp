@@ -1,5 +1,6 @@
 #include "tests/simulation/auditors/low_rank_replay.hpp"
 
+#include "matrix/sources/shape.hpp"
 #include "numeric/low_rank/block_column.hpp"
 #include "numeric/low_rank/reference.hpp"
 #include "tests/models/tabulated.hpp"
@@ -27,11 +28,16 @@ LocalModel model_of(numeric::RowBlock<E> a) {
 
 }  // namespace
 
-LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt, bool rounds)
+LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt, bool rounds,
+                             const codec::Cut* cut)
     : dtype_(attempt.dtype()), accuracy_(job::low_rank::accuracy_of(attempt)) {
   job::with_entry(dtype_, [&]<class E>(E) {
     const numeric::RowBlock<E> rows{system.a.as<const E>().data(), system.n, system.n};
-    const auto a = LocalMatrix<E>::of(rows);
+    auto a = LocalMatrix<E>::of(rows);
+    if (cut) {
+      const matrix::Shape shape = matrix::Shape({}, *cut).grown_to(system.n);
+      for (Index part = 0; part < shape.parts(); ++part) a.strips.push_back(shape.rows_of(part));
+    }
     if (const auto crossed =
             attempt.cross() ? analyse<E>(model_of(rows), attempt.panel_width()) : std::nullopt) {
       tiling_ = std::make_shared<Tiling>(crossed->tiling);

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "codec/slabs/cut.hpp"
 #include "tests/simulation/auditors/rounds_replay.hpp"
 #include "tests/simulation/system.hpp"
 
@@ -16,8 +17,10 @@ class LowRankReplay {
   using PanelId = job::low_rank::PanelId;
   using PanelDigest = job::low_rank::PanelDigest;
 
-  // With `rounds`, the panels are those of the root that the attempt's skeleton rounds leave.
-  LowRankReplay(const System& system, const pb::Attempt& attempt, bool rounds = false);
+  // With `rounds`, the panels are those of the root that the attempt's skeleton rounds leave. The strips of a
+  // `cut` may become the blocks.
+  LowRankReplay(const System& system, const pb::Attempt& attempt, bool rounds = false,
+                const codec::Cut* cut = nullptr);
   RoundsReplay& rounds() { return rounds_.value(); }
   // Of the rounds. The last is the origin of the panels.
   void check_link(Index number, const Buffer& link, std::string_view whose);
