@@ -8,9 +8,9 @@
 
 **Fix.** Together they now ask for both: `Retention::held_cache`. That covers a load case that awaits its acknowledgement too. Asking for parity outright would have been one line, but would let any reader force parity onto short disks, which no claim counts.
 
-**Tests.** `Matrices.AnOpenLoadCaseDoesNotKeepACacheFromGettingItsParityBack` and `Matrices.AnOpenLoadCaseMakesNoParityForACacheOnShortDisks`.
+**Test.** `Matrices.ACacheWithAnOpenLoadCaseGetsItsParityOnceTheDisksHaveRoomAndNoSooner`.
 
 **Cost.** None beyond the repair that the cache would have had anyway.
 
 **Left.** An open load case still holds its matrix against eviction, until it has been idle for two minutes while another upload waits for room. That hold is what keeps the matrix between the commit's check and its write.
-Without it a commit must take a hold of its own first, and the release before does not, so that needs the next format.
+Without it a commit must take a hold of its own first, and the release before does not, so that needs the next format. `Matrices.ACacheWithAnOpenLoadCaseIsExpectedToFailToBeEvicted` shows it.
