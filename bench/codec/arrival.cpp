@@ -61,7 +61,7 @@ Buffer kept_in(const std::filesystem::path& folder, const std::string& name,
 class SlabsInMemory final : public matrix::SlabSource {
  public:
   SlabsInMemory(const Matrix& a, std::shared_ptr<const codec::Cut> cut)
-      : SlabSource({"matrix", *cut}, cut), a_(a) {}
+      : SlabSource({"matrix", *cut}, cut), a_(a), weights_(codec::identity_of(*cut)) {}
 
   std::vector<double> tile(Index strip, Index cluster) const {
     std::vector<double> numbers(cut()->tile_shape(strip, cluster).numbers());
@@ -95,7 +95,10 @@ class SlabsInMemory final : public matrix::SlabSource {
     return slabs_.at(strip.index)[cut()->band_of(slab.index)];
   }
 
+  const codec::Identity& weights() const override { return weights_; }
+
   const Matrix& a_;
+  const codec::Identity weights_;
   std::map<Index, std::vector<Buffer>> slabs_;
 };
 
