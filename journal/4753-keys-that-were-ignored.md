@@ -8,6 +8,8 @@
 
 **Fix.** One table lists the keys of every table, and any other key is exit 2 with its line. That replaces the two special cases. `init` edits the parsed file, so the proxy, the cap and port forwards stay. A file that cannot be read no longer gets `local up` a new token.
 
-**Tests.** `test_no_key_of_the_file_is_ignored` and `test_the_admins_way_to_the_cluster_stays`.
+A later test found that `user add -o` copied the admin's proxy password into the new file. It now copies only the proxy's address.
+
+**Tests.** `test_a_new_user_gets_the_proxy_but_not_the_admins_password`, `test_no_key_of_the_file_is_ignored` and `test_the_admins_way_to_the_cluster_stays`.
 
 **Cost.** A file with keys of the user's own is now refused. Comments do the same job.

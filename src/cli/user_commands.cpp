@@ -78,11 +78,13 @@ Json put_user(Failover& cluster, const Options& options, Json changes = Json::ob
       .value();
 }
 
-// A client.toml for the same cluster.
+// A client.toml for the same cluster, with none of the admin's secrets.
 std::string with_token(const std::string& file, const std::string& token) {
   toml::table config = toml::parse_file(file);
   config.erase(lab::kPlanKey);
   config.insert_or_assign("token", token);
+  if (const std::string proxy = config["proxy"].value_or(""); proxy.find('@') != proxy.npos)
+    config.insert_or_assign("proxy", "http://" + proxy.substr(proxy.rfind('@') + 1));
   return (std::ostringstream() << config << '\n').str();
 }
 

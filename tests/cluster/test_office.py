@@ -123,6 +123,13 @@ def test_a_proxy_and_a_port_forward_carry_a_solve_unless_they_are_set_wrongly(cl
         assert refusal.code == UNAVAILABLE and "mismatch" in refusal.stderr
 
 
+def test_a_new_user_gets_the_proxy_but_not_the_admins_password(cluster: Cluster, scratch: Path) -> None:
+    with serving(Relay(cluster, secret=b"ann:word")) as proxy:
+        office = in_office(cluster, scratch, f'proxy = "http://ann:word@{proxy.address}"')
+        theirs = tomllib.loads(office.add_user("colleague").config.read_text())
+    assert theirs["proxy"] == f"http://{proxy.address}"
+
+
 def test_a_refused_password_is_not_sent_again(cluster: Cluster, scratch: Path) -> None:
     with serving(Relay(cluster, secret=b"ann:word")) as proxy:
         began = time.monotonic()

@@ -29,12 +29,14 @@ TEST(Progress, ShortStagesKeepTheirOwnTime) {
   Cluster cluster(1);
   cluster.settings.low_rank_from_n = 16;
   cluster.run([&] {
-    System system("job", 256, 1, "dam");
+    System system("job", 640, 1, "dam");
+    system.submission.options.set_panel_width(32);
     cluster.upload("a1", system).value();
     cluster.commit("a1", system).value();
     cluster.result("a1", "job").value();
     const pb::Job job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); }).value();
     const pb::EarlyTimes& times = job.progress().early();
+    ASSERT_GT(job.attempts(0).compressed_bytes(), 0);
     ASSERT_EQ(job.attempts(0).skeleton_rounds(), 0);
     EXPECT_GT(times.ordering_s(), times.rounds_s());
     EXPECT_GT(times.compressing_s(), times.rounds_s());
