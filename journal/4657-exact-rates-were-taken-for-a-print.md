@@ -20,4 +20,6 @@ Such a system still gets the warning that its numbers may be a print.
 
 Those draws have none of the four kinds, so this shows only that nothing else has moved. Seed 4242 gives 70 of 529, 6 of 240 and 24 of 309, before and now.
 
-**Left.** The two frames of 3110 still get an x, with a warning. One is cut to tens, and only one of its numbers has the padding of a print. The other has exact rows among rows of six digits, and too few different numbers to show that. Either would take a new guess.
+**The two frames of 3110.** One is cut to tens. Padding with zeros was only seen as a floating print leaves it, and just one of its numbers had that. A fixed last place now counts too.
+That frame is refused, so seed 4242 gives 69 of 529. No other count of either seed has changed. The test is `LastDigits.OfAFrameThatWasCutToTensShowThoughOnlyOneIsTheLongest`.
+The other still gets an x, with a warning. It has exact rows among rows of six digits, and too few different numbers to show that without a new guess.

@@ -106,8 +106,12 @@ bool has_two(const Numbers& numbers, const auto& counts) {
 // Whole numbers look like no print, unless two have so many zeros in place of further digits.
 bool may_be_a_print(const Numbers& numbers, int digits, int zeros) {
   const auto is_fraction = [&](const Number& one) { return one.digits <= digits && one.last_place < 0; };
+  // With a fixed last place, a shorter one may have been rounded too.
+  const int finest = numbers.empty() ? 0 : std::ranges::min(numbers, {}, &Number::last_place).last_place;
   const auto is_padded = [&](const Number& one) {
-    return one.digits >= digits - 1 && one.digits <= digits && one.digits + one.last_place >= digits + zeros;
+    const bool has_zeros =
+        one.digits + one.last_place >= digits + zeros || (one.last_place == finest && finest >= zeros);
+    return one.digits >= digits - 1 && one.digits <= digits && has_zeros;
   };
   return digits <= kMostDigits && (std::ranges::any_of(numbers, is_fraction) || has_two(numbers, is_padded));
 }

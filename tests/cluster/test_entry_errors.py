@@ -223,3 +223,16 @@ def test_a_sparse_net_that_was_cut_to_sixteenths_is_not_held_by_that() -> None:
     a = np.diag((springs + springs.T).sum(1)) - springs - springs.T
     with pytest.raises(np.linalg.LinAlgError):
         farsolve.solve(np.floor(16 * a) / 16, np.eye(140)[0], here=True)
+
+
+@pytest.mark.xfail(strict=True, reason="so few different numbers show no print behind a factor")
+@pytest.mark.filterwarnings("ignore")
+def test_a_beam_on_a_pin_that_was_printed_in_other_units_gets_no_x() -> None:
+    span, a = 0.7, np.zeros((14, 14))
+    m, s = 6 * span, 2 * span**2
+    member = np.array([[12, m, -12, m], [m, 2 * s, -m, s], [-12, -m, 12, -m], [m, s, -m, 2 * s]])
+    for at in range(0, 12, 2):
+        a[at:at + 4, at:at + 4] += 1.75e6 / span**3 * member
+    printed = np.vectorize(lambda number: float(f"{number:.6e}"))(a[1:, 1:])
+    with pytest.raises(np.linalg.LinAlgError):
+        farsolve.solve(9.80665 * printed, np.ones(13), here=True)

@@ -18,6 +18,14 @@ TEST(LastDigits, NoneOfALargeMatrixsExactPartsLooksRounded) {
   }
 }
 
+TEST(LastDigits, OfAFrameThatWasCutToTensShowThoughOnlyOneIsTheLongest) {
+  const std::array<double, 6> cut{3'840'000,   60'000'000,  266'666'660,
+                                  386'666'660, 670'506'660, 1'337'173'330};
+  EXPECT_DOUBLE_EQ(rounding_of_entries(cut).of_all, 5e-9);
+  const std::array<double, 4> whole{266'666'660, 386'666'660, 670'506'661, 1'337'173'333};
+  EXPECT_EQ(rounding_of_entries(whole).of_all, 0);
+}
+
 TEST(RoundedNumbers, DoNotHoldAFloatingBody) {
   for (const char* form :
        {"single", "single as text", "{:.11e}", "{:g}", "{:.3e}", "{:.8f}", "{:.4f}", "{:.3f}", "{:.2e}"}) {
