@@ -17,7 +17,9 @@ A forked child takes none while its parent's stands. Children mostly end by `_ex
 A process that only solves never factors, so its pins would pile up. When it comes to further factors, it therefore releases those that have left its memory.
 The first version released all of them. A program that loads two factorisations from files in turn would then have had only one pinned. So factors that come a second time stay, and so do those that were made here.
 
-**Tests.** `PinTerms.*`, `test_a_second_process_holds_the_pin_when_the_first_ends`, `test_a_process_that_only_solves_ends_its_own_pins_and_no_other`, `test_factors_that_take_turns_in_one_array_all_stay_pinned`.
+An independent check then found that a holder without a term still ended the job's own `keep`. That is now always a term of the nameless. Only a stand-in's job, whose `keep` is its maker's, is exempt: earlier stand-ins count on ending it.
+
+**Tests.** `PinTerms.*`, `Matrices.NoHolderEndsTheJobsOwnPin`, `test_a_second_process_holds_the_pin_when_the_first_ends`, `test_a_process_that_only_solves_ends_its_own_pins_and_no_other`, `test_factors_that_take_turns_in_one_array_all_stay_pinned`.
 
 **Cost.** One more write before a process's first solve; it was not timed. A record has up to 256 terms. Further holders share one that nobody can end early.
 

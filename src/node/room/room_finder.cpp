@@ -95,7 +95,10 @@ Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store:
   store::Ledger alive = counted;
   for (auto* uploads : {&alive.line.granted, &alive.line.waiting_ahead})
     std::erase_if(*uploads, [&](const OpenClaim& upload) { return may_be_abandoned(upload); });
-  is_met(alive.shortage(claim, room));
+  Bytes capacity = 0;
+  for (const Member& worker : ledger.disks.takers()) capacity += worker.disk_total;
+  // An upload that even empty disks would not let in has to wait for the others anyway.
+  if (job.state() != pb::UPLOADING || alive.needed(claim) <= capacity) is_met(alive.shortage(claim, room));
   room.free += store_.usage().evictable * ledger.disks.count();  // caches are spread evenly
   if (!ledger.is_hopeless(claim, room) || std::ssize(room.free_by_worker) < ledger.disks.count())
     return wait(counted.line);

@@ -44,6 +44,12 @@ void write(const Terms& terms, pb::Pin& pin) {
 
 }  // namespace
 
+void note_own_term(pb::Pin& pin, double until_s, double now_s) {
+  if (!pin.terms().empty()) return;
+  until_s = pin.holders().empty() ? pin.until_s() : std::min(until_s, pin.until_s());
+  if (until_s > now_s) extend_term(pin, {}, until_s, now_s);
+}
+
 void extend_term(pb::Pin& pin, const std::string& holder, double until_s, double now_s) {
   Terms terms = running_terms(pin, now_s);
   if (terms.empty() && pin.until_s() > until_s) terms[kNameless] = pin.until_s();  // the job's own `keep`

@@ -74,6 +74,9 @@ class Pinning : PinServices {
       const double now_s = this_runtime().cluster_time_s();
       pb::Pin& pin = control::pin_to_change(job);
       const double over_by_s = control::time_for_expiry_s();
+      // Only a stand-in asks for the sign. Its job's `keep` just bridges the time until it takes its term.
+      if (!job.options().wants_sign())
+        note_own_term(pin, job.timing().ended_at_s() + job.options().keep_s(), over_by_s);
       if (order_.keep_s == 0) end_term(pin, order_.holder, over_by_s);
       if (order_.keep_s > 0) {
         if (is_in_doubt || pin.until_s() < now_s + kLongestWriteS) pin.set_unchecked(true);

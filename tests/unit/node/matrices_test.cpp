@@ -80,10 +80,10 @@ class Matrices : public testing::Test {
     EXPECT_TRUE(eventually([&] { return status(id).is_acknowledged(); }));
   }
 
-  Result<pb::Job> pin(const PinOrder& order) {
+  Result<pb::Job> pin(const PinOrder& order, const std::string& id = "job") {
     return cluster.at("a1", [&](Worker& w) {
       const PinServices services{w.table(), w.store(), w.members(), w.records(), w.jobs(), cluster.settings};
-      return capture([&] { return pin_matrix(services, "job", order); });
+      return capture([&] { return pin_matrix(services, id, order); });
     });
   }
   JobView status(const std::string& id) {
@@ -586,6 +586,24 @@ TEST_F(Matrices, ALoadCasesCacheDoesNotPassForALongerPin) {
     EXPECT_NEAR(matrix().kept_until_s.value_or(0), until_s, 30);
     sleep_for(Seconds(400));
     EXPECT_TRUE(!matrix().pinned && matrix().kept_until_s > until_s + 600);
+  });
+}
+
+TEST_F(Matrices, NoHolderEndsTheJobsOwnPin) {
+  const std::vector<PinOrder> first_orders{{.keep_s = 0, .holder = "program"},
+                                           {.held = true, .holder = "program"},
+                                           {.keep_s = 5000, .holder = "program"},
+                                           {.keep_s = 9000, .holder = "program"}};
+  cluster.run([&] {
+    for (int number = 0; const PinOrder& first : first_orders) {
+      const std::string id = fmt::format("job{}", number++);
+      const double until_s = solve(id, 5000).timing().ended_at_s() + 5000;
+      pin(first, id).value(), pin({.keep_s = 0, .holder = "program"}, id).value();
+      EXPECT_TRUE(matrix(id).pinned) << id;
+      EXPECT_NEAR(matrix(id).kept_until_s.value_or(0), until_s, 1) << id;
+      pin({.keep_s = 0}, id).value();
+      EXPECT_FALSE(matrix(id).pinned) << id;
+    }
   });
 }
 

@@ -42,9 +42,21 @@ TEST_F(RivalsForRoom, AreNotBothGrantedWhenTheyComeBackAtOnce) {
   });
 }
 
-// Each upload fits, and no two do.
-TEST_F(RivalsForRoom, HaveCachesEvictedOnlyIfBothShowSignsOfLife) {
+TEST_F(RivalsForRoom, HaveNoCacheEvictedIfThatCouldNotLetBothIn) {
   resize_disks(6);
+  cluster.run([&] {
+    open("a1", "abandoned").value();
+    ASSERT_FALSE(open("a1", "newcomer"));
+    sleep_for(Seconds(2));
+    EXPECT_EQ(cluster.at("b1", [](Worker& w) { return Result(w.store().room_in_demand()); }).value(), 0);
+  });
+}
+
+// Each upload fits, and two would on empty disks.
+TEST_F(RivalsForRoom, HaveCachesEvictedOnlyIfBothShowSignsOfLife) {
+  resize_disks(18);
+  for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"})
+    cluster.world.node(name).drive().set_taken_by_others(12 * kOrder * kOrder * kNumberBytes / 8);
   cluster.run([&] {
     const auto room_in_demand = [&] {
       return cluster.at("b1", [](Worker& w) { return Result(w.store().room_in_demand()); }).value();
