@@ -31,6 +31,7 @@ TEST(Progress, ShortStagesKeepTheirOwnTime) {
   cluster.run([&] {
     System system("job", 640, 1, "dam");
     system.submission.options.set_panel_width(32);
+    system.submission.options.set_method(pb::LOW_RANK);
     cluster.upload("a1", system).value();
     cluster.commit("a1", system).value();
     cluster.result("a1", "job").value();
