@@ -6,4 +6,4 @@
 **Fix.** A stated scaling also keeps the exponents that there would be without it. Lines that are suspects in those stay suspects, unless the scales bring them within 2²⁰ of the largest others.
 A row is also explained if its own unknown is as large as the row is small, since a force is in the reciprocal unit of its displacement.
 **Test.** `StatedScales.ThatExplainNothingLetNoLineOfNoiseThrough`, `StatedScales.ExplainAnUnloadedRowThatIsInTheReciprocalUnitOfItsUnknown`.
-**Cost.** One more pass over A for a job with scales. Low-rank factors that the release before has made keep its scales, without those exponents, and their rows are not looked at.
+**Cost.** One more pass over A for a job with scales. Low-rank factors that the release before has made keep its scales, without those exponents, so their rows are looked at in the stated sizes, unless those span over 2²⁰. An independent check showed that the first version did not look at all (`StatedScales.OfAnEarlierReleaseLetNoRowOfNoiseThrough`).

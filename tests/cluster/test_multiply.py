@@ -146,3 +146,27 @@ def test_no_term_is_lost_beside_a_huge_one(new_cluster: NewCluster, resident_sha
     with farsolve.Client(cluster.config).lu_factor(a) as lu:
         for trans in 0, 1:
             assert_is_product(lu.multiply(x, trans), a, x, trans)
+
+
+def test_a_solved_jobs_matrix_still_multiplies_once_its_factors_are_lost(new_cluster: NewCluster,
+                                                                         scratch: Path) -> None:
+    """The load leaves a floating body alone, so the job is solved, and a factorisation would be refused."""
+    random = np.random.default_rng(1)
+
+    def body(n: int, springs: float) -> Array:
+        t = (np.arange(n) + random.random(n) / 2) / n
+        k = (1 + t[:, None]) * (2 - t) / (1 + 50 * abs(t[:, None] - t)) ** 2
+        np.fill_diagonal(k, 0)
+        noise = 1e-5 * random.standard_normal((n, n))
+        return np.asarray((np.diag(k.sum(0) * (1 + springs)) - k) * (1 + noise))
+
+    a = np.block([[body(300, 0.1), np.zeros((300, 200))], [np.zeros((200, 300)), body(200, 0)]])
+    cluster = new_cluster(workers=4, rtt_ms=0, settings={"resident_share": 0})
+    job = farsolve.Client(cluster.config).submit(a, np.r_[numbers(300), np.zeros(200)], keep="1h")
+    np.save(scratch / "x.npy", x := job.result())
+    cluster.stop(*cluster.workers())
+    cluster.restart(*cluster.workers())
+    cluster.ask("multiply", scratch / "x.npy", "-o", scratch / "y.npy", matrix_of=job.id)
+    assert_is_product(np.load(scratch / "y.npy"), a, x)
+    with pytest.raises(np.linalg.LinAlgError, match="not determined"):
+        job.solve(numbers(500))

@@ -162,7 +162,7 @@ void solve_by(Failover& cluster, const Submission& submission, HeldAnswer& answe
 }
 
 void solve_as_job(Failover& cluster, const HeldMatrix& matrix, const RowSource& b, Trans trans,
-                  HeldAnswer& answer) {
+                  HeldAnswer& answer, std::optional<double> entry_error = {}) {
   status(cluster, matrix.id, {}, matrix.input).value();
   const Submission submission{.id = generate_job_id(),
                               .matrix_of = matrix.id,
@@ -171,7 +171,8 @@ void solve_as_job(Failover& cluster, const HeldMatrix& matrix, const RowSource& 
                               .transpose = trans != Trans::none,
                               .conjugate = trans == Trans::conjugate,
                               .label = "lu_solve",
-                              .only_needs_result = true};
+                              .only_needs_result = true,
+                              .entry_error = entry_error};
   const Status outcome = capture([&] { solve_by(cluster, submission, answer); });
   std::ignore = erase(cluster, submission.id);  // after a failure too, or it would take the quota
   outcome.value();
@@ -192,11 +193,12 @@ HeldAnswer unanswered(const HeldMatrix& matrix, const RowSource& b, Verb verb) {
   return answer;
 }
 
+// A product needs no verdict on the entries' errors. A later solve on these factors gets its own.
 void restore_factors(Failover& cluster, const HeldMatrix& matrix) {
   const bool transpose = status(cluster, matrix.id, {}, matrix.input)->at("transpose");
   const RowsInMemory zeros = no_load(matrix.n);
   HeldAnswer answer = unanswered(matrix, zeros, kSolve);
-  solve_as_job(cluster, matrix, zeros, transpose ? Trans::transpose : Trans::none, answer);
+  solve_as_job(cluster, matrix, zeros, transpose ? Trans::transpose : Trans::none, answer, /*entry_error=*/0);
   if (answer.failed_job.is_null()) return;
   throw Failure(error(Code::failed, "the matrix of job {} cannot be used: {}", matrix.id,
                       answer.failed_job.value("reason", "")));

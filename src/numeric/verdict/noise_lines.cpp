@@ -251,11 +251,14 @@ template <Entry E>
 std::vector<Index> rows_of_noise(const RemoteSystem<E>& system, In<E> b) {
   const Scaling& scaling = system.scaling;
   const bool has_sizes = !scaling.size_exponents.empty();
-  const std::vector<int>& exponents = has_sizes ? scaling.unstated_row_exponents
-                                      : scaling.unmended_row_exponents.empty()
-                                          ? scaling.row_exponents
-                                          : scaling.unmended_row_exponents;
-  if (exponents.empty()) return {};  // an earlier release has found the scales
+  const std::vector<int>& exponents = !scaling.unstated_row_exponents.empty() ? scaling.unstated_row_exponents
+                                      : !scaling.unmended_row_exponents.empty()
+                                          ? scaling.unmended_row_exponents
+                                          : scaling.row_exponents;
+  // The scales of an earlier release do not say whether sizes that are far apart have made a row faint.
+  if (has_sizes && scaling.unstated_row_exponents.empty() &&
+      std::ranges::max(scaling.size_exponents) > kWidestUnit)
+    return {};
   for (FaintLines& rows : faint_lines(exponents, kFewestAlike)) {
     if (has_sizes) drop_explained_rows(rows, scaling);
     std::erase_if(rows.faint, [&](Index i) { return exponents[i] <= kTypedExponent; });

@@ -165,6 +165,13 @@ TEST(StatedScales, ThatExplainNothingLetNoLineOfNoiseThrough) {
   }
 }
 
+TEST(StatedScales, OfAnEarlierReleaseLetNoRowOfNoiseThrough) {
+  const Problem problem = with_line(with_random_load("dominant", 1), 9, kNoise, 1, 0);
+  RemoteSystem<double> system = problem.factored();
+  system.scaling.size_exponents.resize(problem.n), system.scaling.size_exponents[0] = 1;
+  EXPECT_THAT(rows_of_noise<double>(system, problem.b), testing::ElementsAre(9));
+}
+
 TEST(StatedScales, ExplainAnUnloadedRowThatIsInTheReciprocalUnitOfItsUnknown) {
   const Problem problem = with_line(with_random_load("dominant", 1), 9, kNoise, kNoise, 0);
   for (const bool transpose : {false, true}) {
