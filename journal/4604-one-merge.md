@@ -19,6 +19,8 @@ A user is the same one if the backup and the cluster have one of their jobs in c
 - **A restored pin keeps the time of its last change.** Giving it back its time used to count as a change, after which no later backup's renewal was later.
 - **A job without its matrix keeps no running pin, but it notes one that was over.** So a backup with the matrix adds the pin in any order, and cannot revive one that had ended.
 - **A pin that its owner has given up ends on either side,** unless the other has changed it later. Making up for an outage is such a change, since no field tells it from a renewal. So an import after a forced recovery ends hardly any, and errs towards keeping the matrix. One that has only run out in a backup does not end the cluster's, since earlier releases took a pin for over during an outage. Nor does one that was dropped because the matrix was gone: that is when a backup is needed.
+- **A backup without the matrix renews a pin that runs,** and a short pin in the new cluster does not hide a longer one of the job's options. An independent test found both missing. A renewal that comes before the matrix is still lost, until that backup is restored again.
+- **A user who has a token, and no job from an earlier backup, passes for a namesake.** Nothing in the users' records tells the two apart, and the other guess would give a stranger the jobs. That needs a number for each user.
 - **A deletion that only the backup or the imported disks know ends no job.** So here the order matters. The cluster may have shown that job since, and an import that deleted one was once a bug. A job that stays can be deleted again, and a result that is erased cannot be had again. Letting such a deletion win safely needs a note of whether the job has been shown since it came back.
 
 **Tests.** `Merges.AnyOrderAndRepetitionOfBackupsGiveTheSameRecords` restores four backups in all 24 orders, and twice, with and without a rival for the id. See also the other `Merges.*`, and `test_backup.py`.

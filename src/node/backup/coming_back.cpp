@@ -25,6 +25,17 @@ void do_without_matrix(pb::Job& job, double saved_at_s) {
     job.mutable_pin()->set_changed_at_s(std::max(pin.until_s(), pin.changed_at_s()));
 }
 
+// The backup may be of this very cluster, so only a pin that is news to `own` gets back its time.
+bool is_news(const pb::Job& saved, const pb::Job& own) {
+  const pb::Pin theirs = pin_of(saved), ours = pin_of(own);
+  if (theirs.changed_at_s() > ours.changed_at_s()) return true;
+  // Otherwise its owner has shortened it since.
+  const bool never_had_it = theirs.changed_at_s() == ours.changed_at_s() ||
+                            own.options().keep_s() < saved.options().keep_s() ||
+                            (ours.until_s() == 0 && !is_given_up(ours));
+  return never_had_it && theirs.until_s() > ours.until_s();
+}
+
 }  // namespace
 
 pb::Job as_it_comes_back(const pb::SavedJob& saved) {
@@ -64,15 +75,15 @@ bool merge_saved_pin(pb::Job& own, const pb::SavedJob& saved) {
   if (!control::is_done(job) || !control::is_done(own) || !is_same_job(own, job) ||
       own.state() == pb::DELETED)
     return false;
-  const pb::Pin theirs = pin_of(job), ours = pin_of(own), as_of_now = pin_of(as_it_comes_back(saved));
+  const pb::Pin theirs = pin_of(job), ours = pin_of(own);
   // A backup of an earlier release takes a pin for over that an outage has stopped, so that ends none.
-  if (!saved.with_matrix()) return (is_given_up(theirs) || ours.until_s() == 0) && merge_pin(own, as_of_now);
-  // The backup may be of this very cluster, so only a pin that is news gets back its time.
-  const bool is_news =
-      theirs.changed_at_s() == ours.changed_at_s()
-          ? theirs.until_s() > ours.until_s()
-          : theirs.changed_at_s() > ours.changed_at_s() || (ours.until_s() == 0 && !is_given_up(ours));
-  if (!is_news || !merge_pin(own, as_of_now)) return false;
+  if (!saved.with_matrix() && theirs.until_s() <= saved.saved_at_s())
+    return (is_given_up(theirs) || ours.until_s() == 0) && merge_pin(own, pin_of(as_it_comes_back(saved)));
+  const bool has_matrix = ours.until_s() > control::time_for_expiry_s() && !ours.unchecked();
+  if (!(saved.with_matrix() || has_matrix) || !is_news(job, own)) return false;
+  pb::Job as_of_now = job;
+  give_back_time_left(as_of_now, saved.saved_at_s());
+  if (!merge_pin(own, pin_of(as_of_now))) return false;
   own.mutable_pin()->clear_unchecked();
   return true;
 }

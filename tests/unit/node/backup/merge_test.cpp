@@ -149,6 +149,22 @@ TEST_P(Merges, ABackupOfTheSameClusterNeitherLengthensNorRevivesAPin) {
   });
 }
 
+TEST_P(Merges, TheLongerPinWinsWhicheverBackupHasTheMatrix) {
+  cluster.run([&] {
+    leave_the_few_behind(), solve("renewed", 1, 3600), solve("pinned-again", 1, kWeekS);
+    const Backup weekly = back_up();
+    pin("renewed", kWeekS);
+    const Backup daily = back_up(false);
+    go_on_with_the_few();
+    restore(weekly, "renewed"), restore(daily, "renewed");
+    restore(daily, "pinned-again"), pin("pinned-again", 3600), restore(weekly, "pinned-again");
+    for (const char* id : {"renewed", "pinned-again"}) {
+      EXPECT_TRUE(matrix(id).is_usable()) << id;
+      EXPECT_NEAR(matrix(id).kept_until_s.value_or(0) - this_runtime().cluster_time_s(), kWeekS, 100) << id;
+    }
+  });
+}
+
 TEST_P(Merges, AJobThatIsSetAsideTakesOnlyItsOwnMatrixAlong) {
   cluster.run([&] {
     leave_the_few_behind(), solve("dam", 1, kWeekS);
