@@ -12,7 +12,9 @@ That alone left 142 MB on the disks: an erased block stayed in its file for as l
 
 A coding is erased only if one with a smaller name has all its parity. My first thought was to keep the safest, but two workers with different inventories could then each erase the other's choice.
 
-**Tests.** `SlabsSentAgain.AreStoredInOnlyOneCoding` and `…LeaveNothingBesideTheMatrixOnceTheyAreCommitted`.
+An independent test of this fix found that pieces were still not counted. They are now. It also found that an ended job refused pieces unless its first upload had some, since its record may hardly change.
+
+**Tests.** `test_a_matrix_that_is_sent_again_in_pieces_keeps_to_the_quota`, `SlabsSentAgain.AreStoredInOnlyOneCoding` and `…LeaveNothingBesideTheMatrixOnceTheyAreCommitted`.
 
 **Cost.** A few inventories for each matrix's worth of parts that a user with a quota sends again. Not measured.
 

@@ -63,6 +63,7 @@ bool keeps_its_ending(const pb::Job& before, const pb::Job& after) {
   *allowed.mutable_suspended_readers() = after.suspended_readers();
   if (after.has_pin()) *allowed.mutable_pin() = after.pin();
   if (after.contested()) allowed.set_contested(true);
+  if (after.sent_in_pieces()) allowed.set_sent_in_pieces(true);
   if (after.recorded_state() == before.state()) allowed.set_recorded_state(before.state());
   if (!after.acknowledgement_unrecorded()) allowed.clear_acknowledgement_unrecorded();
   if (awaits_acknowledgement(before)) {

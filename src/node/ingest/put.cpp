@@ -69,6 +69,18 @@ bool has_two_versions_of_a_part(store::Store& store, const std::string& bucket) 
   return std::ranges::adjacent_find(sorted, {}, part_of) != sorted.end();
 }
 
+// They count apart from the parts, since the pieces that have made one can stay in their files beside it. The
+// smallest are mostly headers. All of a user's jobs together are spared at most one quota of those.
+Bytes counted_pieces(Rpc& rpc, const Directory& directory, const pb::Job& job, const pb::User& owner,
+                     Bytes least_weight) {
+  if (!job.sent_in_pieces()) return 0;
+  const Index jobs = std::max<Index>(Uploads::kMostOpenUploads, owner.max_unfinished_jobs());
+  Bytes staged = 0;
+  for (const pb::Upload& upload : job.uploads())
+    staged += staged_bytes(rpc, directory, job.id(), upload.number(), least_weight / kFilesPerSmallPart);
+  return staged - std::max(kUncountedPieces, owner.max_stored_bytes() / jobs);
+}
+
 }  // namespace
 
 void Uploads::check_index(Index part, Index count) {
@@ -338,6 +350,7 @@ Status Uploads::put_pieces(const RunOfJob& to, const Buffer& body, bool* parity_
         check_finite(record.piece(), record.numbers(), to.parts.dtype).value();
       }
     });
+    if (overfull_.contains(to.job_id)) count_again(admitted.job);
     hold_to_quota(admitted, body.size());  // first, since a request that fails can leave most of its pieces
     const store::Redundancy redundancy = redundancy_for(admitted.job, "matrix", admitted.upload.number);
     if (parity_deferred) *parity_deferred = redundancy != store::Redundancy::full;
@@ -409,6 +422,7 @@ void Uploads::count_again(const pb::Job& job) {
     for (const store::Holding& holding : shed_spare_forms(store_, holdings.value(), charged))
       stored += std::max(holding.size, least_weight);
   }
+  stored = std::max(stored, counted_pieces(rpc_, members_, job, table_.owner(job.id()), least_weight));
   // A cut may have a few hundred slabs, however small the matrix is.
   const Index slabs = job.matrix().has_coding() ? matrix::count_slabs(job.matrix().coding()) : 0;
   if (stored <= kMostPerCharge * charged + slabs * least_weight) return;
@@ -430,24 +444,13 @@ void Uploads::hold_to_quota(const Admitted& to, Bytes part_size) {
   const Bytes weight = std::max(part_size, least_weight);
   if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * weight) return;
   if (!is_open) return count_again(job);
-  // The smallest pieces are mostly headers. All of a user's jobs together are spared at most one quota of
-  // those.
-  const Bytes spared =
-      std::max(kUncountedPieces,
-               owner.max_stored_bytes() / std::max<Index>(kMostOpenUploads, owner.max_unfinished_jobs()));
   Bytes stored = 0;
   for (const std::string& bucket : control::input_buckets(job)) {
     const auto holdings = store_.inventory(bucket);
     if (!holdings) return;
     for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least_weight);
   }
-  // Apart from the parts, since the pieces that have made one can stay in their files beside it.
-  if (job.sent_in_pieces()) {
-    Bytes staged = 0;
-    for (const pb::Upload& upload : job.uploads())
-      staged += staged_bytes(rpc_, members_, job.id(), upload.number(), least_weight / kFilesPerSmallPart);
-    stored = std::max(stored, staged - spared);
-  }
+  stored = std::max(stored, counted_pieces(rpc_, members_, job, owner, least_weight));
   const Index allowed = kMostPerCharge + std::ssize(flushed_beside(job, to.listed.run()));
   if (stored <= allowed * charged || drop_other_uploads(job, to.upload.number)) return;
   probe("node.excess_parts_cancelled");
