@@ -10,7 +10,9 @@
 
 That is not quite enough. The prediction is one chain of roundings, in which two huge terms that cancel can swallow a third. A product takes the terms in another order, and would see it. So the terms may not add up to over 2¹⁶ times the leaf's largest number, unless the stated error covers their rounding.
 
-**Tests.** `CodecFormat.ACheckPassesWhatTheEncoderStatesAndNothingSmaller` and `…ACheckRefusesTermsThatCancelAndSwallowAnother`.
+An independent test of this fix found a third way. Near passes take a line whose factors are all zero for zeros, and ignore its scale. Under a scale of 100, a true error of 2⁻⁴⁰ hid real entries, and a floating body was solved. Such a line must now be zeros. At the smallest scale an honest encoder can leave entries there, so near passes count that line's error instead.
+
+**Tests.** `CodecFormat.ACheckRefusesAnEntryThatZeroFactorsHideUnderALargeScale`, `CodecFormat.ACheckPassesWhatTheEncoderStatesAndNothingSmaller` and `…ACheckRefusesTermsThatCancelAndSwallowAnother`.
 
 **Cost.** All 26 compressible examples at n = 3,000, about 950 tiles, a third of them polished. None was refused. One run on a 2.8 GHz Xeon at a load of 110, in CPU-seconds for a GB:
 

@@ -42,7 +42,7 @@ struct Side {
   std::pair<double, double> norms(Index parts) const {
     double sum = 0, largest = 0;
     for (Index i = 0; i < lines(); ++i) {
-      if (is_zero(i, parts)) continue;
+      if (scales[i] > -codec::kLargestScale && is_zero(i, parts)) continue;  // see Decoder::check()
       const double square = codec::two_to(2 * std::clamp(scales[i] + exponents[i], -400, 400));
       sum += square, largest = std::max(largest, square);
     }

@@ -11,6 +11,8 @@ constexpr int kSpareBitsBits = 6, kExponentBits = 11, kLevelBits = 12;
 constexpr int kLevelShift = 16 - kLevelBits;  // a level is written in quarters of a bit
 constexpr int kMostSpareBits = 40;
 constexpr int kMostCancelledBits = 16;
+// No reader takes the factors of a coarser leaf to be exact in any line.
+constexpr int kCloseLogError = -36;
 
 // The order before it is clamped, in 64ths.
 [[gnu::always_inline]] inline Small expected_size(Small level, Small offset, Small exponent) {
@@ -71,6 +73,34 @@ FARSOLVE_VECTORIZED double largest_size(const double* x, Index count) {
   for (Index j = 0; j < count; ++j)
     largest = std::max(largest, std::int32_t(bits_of(x[j]) >> 32) & 0x7fffffff);
   return std::bit_cast<double>(Word(largest) << 32);
+}
+
+// Readers take a row or column whose factors are all zero for zeros, whatever its scale. The exception is the
+// smallest scale, under which an encoder cannot follow the entries.
+bool hides_entries(const Factors& factors, ConstTile tile) {
+  const auto [rows, cols, parts] = tile.shape;
+  const auto passes_for_zeros = [&](const std::vector<double>& vectors, const std::vector<Small>& scales,
+                                    Index k) {
+    for (Index at = k * parts; at < factors.rank * std::ssize(scales) * parts;
+         at += std::ssize(scales) * parts) {
+      if (vectors[at] != 0 || vectors[at + parts - 1] != 0) return false;
+    }
+    return scales[k] > -kLargestScale;
+  };
+  std::vector<Index> empty;
+  for (Index j = 0; j < cols; ++j) {
+    if (passes_for_zeros(factors.right, factors.scales.cols, j)) empty.push_back(j);
+  }
+  for (Index i = 0; i < rows; ++i) {
+    if (passes_for_zeros(factors.left, factors.scales.rows, i) &&
+        bits_in_use(tile[i], cols * parts) << 1 != 0)
+      return true;
+    const auto has_entry = [&](Index j) {
+      return tile[i][j * parts] != 0 || tile[i][(j + 1) * parts - 1] != 0;
+    };
+    if (std::ranges::any_of(empty, has_entry)) return true;
+  }
+  return false;
 }
 
 // Numbers that were widened from float32 have 29.
@@ -153,6 +183,8 @@ void ResidualCode::measure(const double* numbers, const double* predicted, int r
 // another order. So their rounding must be small beside the stated error, or no worse than the entries' own.
 void ResidualCode::check_error(const Factors& factors, ConstTile tile) {
   expect(largest_error_ <= bits_of(two_to(factors.log_error)), "its factors are as close as it states");
+  expect(factors.log_error > kCloseLogError || !hides_entries(factors, tile),
+         "it has zeros where its factors have");
   double terms = 0;
   for (Index l = 0; l < factors.rank; ++l)
     terms += largest_size(factors.u(l), factors.u_numbers()) * largest_size(factors.v(l), row_.count);

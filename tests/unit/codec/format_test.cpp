@@ -178,6 +178,40 @@ TEST(CodecFormat, ACheckRefusesTermsThatCancelAndSwallowAnother) {
   }
 }
 
+TEST(CodecFormat, ACheckRefusesAnEntryThatZeroFactorsHideUnderALargeScale) {
+  const Shape shape{8, 8, 1};
+  for (const bool in_row : {true, false}) {
+    Factors factors{shape, 1, {std::vector<Small>(8), std::vector<Small>(8)}};
+    factors.left.assign(8, 1), factors.right.assign(8, 1);
+    (in_row ? factors.left : factors.right)[3] = 0;
+    (in_row ? factors.scales.rows : factors.scales.cols)[3] = 100;
+    std::vector<double> numbers(shape.numbers(), 1);
+    const Tile tile{numbers.data(), shape, 8};
+    ResidualCode residual(fastest_kernels());
+    IntegerWriter writer(fastest_kernels());
+    std::string bytes;
+    writer.start(kMiB), residual.write(tile, factors, 0, false, writer), writer.finish(bytes);
+    ASSERT_LT(factors.log_error = residual.log_error(), -90);
+    ByteReader from(bytes);
+    IntegerReader reader(fastest_kernels());
+    EXPECT_FALSE(capture([&] { reader.start(from), residual.read(reader, factors, tile, true); }));
+  }
+}
+
+// Far from its centre it falls below every scale.
+TEST(CodecFormat, ACheckPassesAKernelThatUnderflows) {
+  const Shape shape{200, 200, 1};
+  std::vector<double> numbers(shape.numbers());
+  const Tile tile{numbers.data(), shape, shape.cols};
+  for (const double rate : {0.5, 1.0, 2.0, 4.0}) {
+    for (const double of_cols : {0.0, 0.01, 1.0}) {
+      for (Index k = 0; k < shape.numbers(); ++k)
+        numbers[k] = std::exp(-rate * (double(k / shape.cols) + of_cols * double(k % shape.cols)));
+      EXPECT_TRUE(Decoder().check(std::string(Encoder().encode(tile)), tile)) << rate << " " << of_cols;
+    }
+  }
+}
+
 TEST(CodecFormat, LeavesTellTheirPlaces) {
   const std::vector<Leaf> quarters = Decoder().factors(sample("quarters")).value();
   ASSERT_EQ(quarters.size(), 4);
