@@ -14,6 +14,8 @@
 **Fix.** [`merge.hpp`](../src/node/jobs/merge.hpp) has the rules, and both callers use them: a job's fate, and the merge of two pins. A founding from an old database has only one history, in which the later record wins. All three tell the matrix's record what they know through [`matrix_findings.hpp`](../src/control/jobs/matrix_findings.hpp).
 A user is the same one if the backup and the cluster have one of their jobs in common, or if the cluster's has neither a job nor a token.
 
+The first fix of the import held only if no generation had been founded since the second submission. A root lists a record by its input and x, so the imported one then passed for the cluster's own, and never reached the merge.
+
 ## Decisions
 
 - **A restored pin keeps the time of its last change.** Giving it back its time used to count as a change, after which no later backup's renewal was later.

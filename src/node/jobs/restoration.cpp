@@ -203,13 +203,33 @@ class Restorer {
     }).value();
   }
 
+  // Nothing if the id is free or spent.
+  std::optional<pb::Job> own_job(std::vector<StoredRecord> records, const pb::Job* listed) const {
+    std::erase_if(records,
+                  [&](const StoredRecord& record) { return is_of_shares(record) || !counts(record); });
+    sort_by_precedence(records);
+    if (records.empty() || is_spent(records.front().job) || (listed && listed->state() == pb::DELETED))
+      return std::nullopt;
+    const pb::Job* latest = &records.front().job;
+    for (const StoredRecord& record : records) {
+      if (!is_spent(record.job) && is_same_job(record.job, *latest) && continues(record.job, *latest))
+        latest = &record.job;
+    }
+    return *latest;
+  }
+
   // The records of one id.
   void take(std::vector<StoredRecord> records) {
     const auto entry = listed_.find(records.front().job.id());
     const pb::Job* listed = entry == listed_.end() ? nullptr : &entry->second;
     const bool has_record = std::ranges::any_of(
         records, [&](const auto& record) { return !is_of_shares(record) && counts(record); });
+    const auto own = inheritance_.imports.empty() ? std::nullopt : own_job(records, listed);
     const auto unheard = std::ranges::stable_partition(records, [&](const StoredRecord& record) {
+      // A root lists a record by its input and x, which another submission of the same numbers has too.
+      if (own && !is_of_shares(record) && !is_spent(record.job) && !is_same_job(record.job, *own) &&
+          continues(*own, record.job))
+        return false;
       return counts(record) || (!has_record && !listed && is_of_job_in_root(record));
     });
     std::vector<StoredRecord> others(unheard.begin(), unheard.end());

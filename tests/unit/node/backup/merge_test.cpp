@@ -277,6 +277,8 @@ TEST_P(Merges, AnotherSubmissionOfTheSameNumbersKeepsItsPin) {
     for (const char* id : {"dam", "over"}) ASSERT_EQ(solve(id, 1), x);
     std::string kept_as;
     if (GetParam() % 2) {
+      // Now a root lists the cluster's own job, by an item that fits both.
+      cluster.etcd.roll_back(cluster.etcd.snapshot()), sleep_for(kUntilAllIsQuiet);
       const auto conflicts = import(most);
       ASSERT_EQ(conflicts.size(), 1u);
       kept_as = conflicts[0].kept_as.at(0);
