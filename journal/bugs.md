@@ -643,3 +643,66 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 4410 [The two ends of a stiff spring share its noise](4410-stiff-pairs-share-their-noise.md)
 - 4310 [The scales of a transpose ended an epoch, and held up refinement](4310-the-scales-of-a-transpose.md)
 - 4370 [A site that came back was given up again](4370-a-site-that-came-back-was-given-up-again.md)
+
+## Since 186af844
+
+- 4500 [Slabs were decoded by another cut](4500-slabs-were-decoded-by-another-cut.md)
+- 4501 [A forged sum replaced a matrix](4501-a-forged-sum-replaced-a-matrix.md)
+- 4502 [Slabs that were sent again escaped the quota](4502-slabs-sent-again-escaped-the-quota.md)
+- 4503 [False factors were believed](4503-false-factors-were-believed.md)
+- 4504 [A late boot erased a flushed upload](4504-a-late-boot-erased-a-flushed-upload.md)
+- 4505 [The voters forgot that rows were rounded](4505-voters-forgot-that-rows-were-rounded.md)
+- 4506 [A patch hid its rounded columns](4506-a-patch-hid-its-rounded-columns.md)
+- 4507 [A row in the other form came during the commit](4507-a-row-in-the-other-form-came-during-the-commit.md)
+- 4508 [A model without a digest had load cases](4508-a-model-without-a-digest-had-load-cases.md)
+- 4509 [A cut passed for a raw part](4509-a-cut-passed-for-a-raw-part.md)
+- 4510 [A pin waited for a dead worker](4510-a-pin-waited-for-a-dead-worker.md)
+- 4550 [An analysis was known by its tiling alone](4550-an-analysis-was-known-by-its-tiling.md)
+- 4551 [A strip's survey was known by its real parts](4551-a-survey-was-known-by-real-parts.md)
+- 4552 [Every product proves what it has used](4552-every-product-proves-what-it-has-used.md)
+- 4553 [Three requests that the release before did not understand](4553-requests-that-the-release-before-did-not-understand.md)
+- 4554 [Coded matrices with skeleton rounds in the simulation](4554-coded-matrices-with-rounds-in-the-simulation.md)
+- 4600 [An id stood for a matrix](4600-an-id-stood-for-a-matrix.md)
+- 4601 [The blocks of a backup were not audited](4601-blocks-of-a-backup-were-not-audited.md)
+- 4602 [A backup judged pins by the clock](4602-a-backup-went-by-the-clock.md)
+- 4603 [One record stood for two matrices](4603-one-record-for-two-matrices.md)
+- 4604 [One merge for a restore and an import](4604-one-merge.md)
+- 4605 [The age of an old database passed for an outage](4605-an-old-database-passed-for-an-outage.md)
+- 4606 [An open load case weakened a cached matrix](4606-an-open-load-case-weakened-a-cache.md)
+- 4607 [A repeated load case took its own scales](4607-a-repeat-took-its-own-scales.md)
+- 4608 [A backup refused the folder that it had just made](4608-a-backup-refused-its-own-folder.md)
+- 4609 [A suspended token could not be confirmed for a time](4609-a-suspended-token-took-no-time.md)
+- 4650 [A certificate served other scales](4650-a-certificate-served-other-scales.md)
+- 4651 [A load case moved a floating body](4651-a-load-case-moved-a-floating-body.md)
+- 4652 [Local factors read b their own way](4652-local-factors-read-b-their-own-way.md)
+- 4653 [Any scales let lines of noise through](4653-scales-let-lines-of-noise-through.md)
+- 4654 [A product lost its small terms](4654-a-product-lost-its-small-terms.md)
+- 4655 [An element's error passed for a smooth field](4655-an-elements-error-passed-for-a-field.md)
+- 4656 [Binary fixed point hid a floating body](4656-halves-hid-a-floating-body.md)
+- 4657 [Exact rates were taken for a print](4657-exact-rates-were-taken-for-a-print.md)
+- 4658 [Loads of two digits decided x in silence](4658-typed-loads-decided-x-in-silence.md)
+- 4659 [Two false reports of the verdict](4659-two-false-reports-of-the-verdict.md)
+- 4660 [Sound systems that the tests had dropped](4660-sound-systems-that-the-tests-had-dropped.md)
+- 4661 [A product waited for a verdict that it does not need](4661-a-product-waited-for-a-verdict.md)
+- 4700 [A forked child deleted its parent's matrix](4700-a-forked-child-deleted-its-parents-matrix.md)
+- 4701 [Each holder has its own term of a pin](4701-each-holder-has-its-own-term.md)
+- 4702 [A search that gave up counted as absence](4702-a-search-that-gave-up-counted-as-absence.md)
+- 4703 [Voters deleted their databases to make room](4703-voters-deleted-their-databases-to-make-room.md)
+- 4704 [Every copy of a cache passed for a spare](4704-every-copy-passed-for-a-spare.md)
+- 4705 [Early parity was counted twice](4705-early-parity-was-counted-twice.md)
+- 4706 [Second copies go before parity](4706-second-copies-go-before-parity.md)
+- 4707 [An idle claim evicted every cache](4707-an-idle-claim-evicted-every-cache.md)
+- 4708 [One full disk evicted a patch that had its parity](4708-one-full-disk-evicted-a-patch.md)
+- 4709 [A pin was cleared while its matrix's holders were down](4709-a-pin-was-cleared-while-its-holders-were-down.md)
+- 4710 [What erases, and on what evidence](4710-what-erases-and-on-what-evidence.md)
+- 4711 [A cache without room for parity, and removed workers](4711-two-issues-that-stay.md)
+- 4712 [Two hangs of the stand-ins](4712-two-hangs-of-the-stand-ins.md)
+- 4750 [Short stages lost their time](4750-short-stages-lost-their-time.md)
+- 4751 [A failed read during a coded upload ended the program](4751-a-failed-read-ended-the-program.md)
+- 4752 [Complex loads were split, and labels were solved](4752-loads-that-were-misread.md)
+- 4753 [A proxy in client.toml was ignored, or dropped](4753-keys-that-were-ignored.md)
+- 4754 [Tests that could fail by chance](4754-tests-that-could-fail-by-chance.md)
+- 4755 [A model's unwritten entries were another row's](4755-unwritten-entries-of-a-model.md)
+- 4756 [Behind a proxy: a dead line, a cut body and a wrong password](4756-behind-a-proxy.md)
+- 4757 [Ordinary inputs that were refused, and two that were misread](4757-ordinary-inputs-and-true-messages.md)
+- 4758 [Under `ulimit -v`, every command spun for ever](4758-every-command-spun-under-ulimit.md)
