@@ -3,6 +3,7 @@
 #include <openssl/crypto.h>
 #include <unistd.h>
 
+#include <climits>
 #include <condition_variable>
 #include <csignal>
 #include <thread>
@@ -36,7 +37,7 @@ class Lease {
                                                        : kUntilRenewal * time_),
             look_at = in(has_pinned_ ? kLookAtPin : Seconds(0));
     while (!changed_.wait_until(lock, has_pinned_ ? std::min(due, look_at) : look_at,
-                                [this] { return is_ending_; })) {
+                                [this] { return ends_ > 0; })) {
       // The pin may have ended all the same: by a parent's exit, or by a worker of an earlier release.
       const bool may_be_shared = parting_ == Parting::unpin, looks = in({}) >= look_at;
       lock.unlock();
@@ -50,15 +51,16 @@ class Lease {
     if (!has_pinned_ || (terms_.is_attached && !has_renewed_ && parting_ == Parting::expire))
       parting_ = Parting::nothing;
     lock.unlock();
-    while (waits_for_children(parting_) && children_->may_live()) {
-      let_the_caller_go();
+    for (int asked = ends_so_far(); waits_for_children(parting_) && children_->may_live();
+         asked = ends_so_far()) {
+      let_go(asked);
       if (in({}) >= due) due = renew(connect_);
       std::this_thread::sleep_for(kLookForChildren);
     }
     // Whatever goes wrong, the pin lapses in the end.
     for (const Instant lapse = in(time_); !try_to_part() && in({}) < lapse;)
-      let_the_caller_go(), std::this_thread::sleep_for(kTimeToPart);
-    let_the_caller_go();
+      let_go(kAll), std::this_thread::sleep_for(kTimeToPart);
+    let_go(kAll);
   }
 
   // Only before end().
@@ -68,17 +70,20 @@ class Lease {
     if (waits_for_children(parting) && !children_) children_.emplace();
   }
 
+  // Again at the program's exit, by when the children may have ended.
   void end() {
     renewer_->stop();
     const std::lock_guard lock(mutex_);
-    is_ending_ = true;
+    ++ends_;
     changed_.notify_all();
   }
 
   void await_end(Instant deadline) {
     std::unique_lock lock(mutex_);
-    changed_.wait_until(lock, deadline, [this] { return has_ended_; });
+    changed_.wait_until(lock, deadline, [this] { return answered_ >= ends_; });
   }
+
+  bool awaits_children() { return std::lock_guard(mutex_), answered_ != kAll; }
 
  private:
   static Instant in(Seconds time) { return Instant(std::chrono::steady_clock::now()) + time; }
@@ -87,9 +92,14 @@ class Lease {
     return false;
   }
 
-  void let_the_caller_go() {
+  static constexpr int kAll = INT_MAX;
+
+  int ends_so_far() { return std::lock_guard(mutex_), int(ends_); }
+
+  // Those who wait for so many calls of end().
+  void let_go(int ends) {
     const std::lock_guard lock(mutex_);
-    has_ended_ = true;
+    answered_ = ends;
     changed_.notify_all();
   }
 
@@ -139,7 +149,7 @@ class Lease {
   std::condition_variable changed_;
   Parting parting_ = Parting::nothing;
   std::optional<ForkedChildren> children_;
-  bool is_ending_ = false, has_ended_ = false;
+  int ends_ = 0, answered_ = 0;
 };
 
 using Leases = std::map<std::string, std::shared_ptr<Lease>>;
@@ -199,6 +209,15 @@ bool end_lease(const std::string& name, std::optional<Parting> parting) {
   with_leases([&](Leases& leases) { ended.insert(leases.extract(name)); });
   if (parting && !ended.empty()) ended[name]->set_parting(*parting);
   end_all(ended);
+  // One that waits for children stays listed for the exit, under a name that no caller has.
+  constexpr std::string_view kParting = " parting ";
+  with_leases([&](Leases& leases) {
+    for (const auto& [id, lease] : ended)
+      leases[fmt::format("{}{}", kParting, fmt::ptr(lease.get()))] = lease;
+    std::erase_if(leases, [&](const auto& each) {
+      return each.first.starts_with(kParting) && !each.second->awaits_children();
+    });
+  });
   return !ended.empty();
 }
 

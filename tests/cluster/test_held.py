@@ -122,6 +122,19 @@ def test_a_matrix_without_a_name_goes_once_its_handle_and_the_forked_children_ha
         program.communicate("\n")
 
 
+def test_it_goes_too_if_the_children_are_ended_only_at_the_exit(cluster: Cluster) -> None:
+    script = """if True:
+        import ctypes, os, farsolve, numpy
+        lu, (go_on, tell) = farsolve.lu_factor(numpy.eye(5)), os.pipe()
+        if os.fork() == 0:
+            os.close(tell), os.read(go_on, 1), os._exit(0)
+        print(lu.id, flush=True)
+        del lu
+        os.close(tell), os.wait(), ctypes.CDLL(None).exit(0)"""
+    name = subprocess.check_output([sys.executable, "-c", script], text=True).strip()
+    assert cluster.run("status", name).code == NO_SUCH_JOB
+
+
 PROGRAM = """
 import os, sys, farsolve, numpy
 lu = farsolve.lu_factor(numpy.eye(50), keep=sys.argv[1])
