@@ -16,7 +16,7 @@
 **Cause.** Each doubt was missing, or too narrow. They apply only where n does not fix the number of columns, so no square matrix is refused for them.
 
 **A second test** of our first mend found that a line of units under the headings hid them all, and that sound files were refused: two of the words anywhere in a remark, numpy's header `node forces`, and `complex = "false"`.
-The doubts now read the last four lines above the numbers. A word of a comment or an earlier line makes labels only of numbers that are whole or ascend.
+The doubts now read the last four lines above the numbers. Between spaces, a word of a comment or an earlier line makes labels only of numbers that are whole or ascend.
 
 **Not done.** Reading the pairs as complex numbers would be a new format. Two unheaded real columns have the bytes of two load cases.
 

@@ -25,14 +25,14 @@ def test_the_promise_holds(case: Path) -> None:
     assert code == 0
 
 
-@pytest.mark.xfail(strict=True, raises=farsolve.NoSuchJob, reason="the repeat needs the base's scales")
+@pytest.mark.xfail(strict=True, raises=farsolve.InvalidInput, reason="the repeat needs the base's scales")
 def test_a_failed_patch_can_be_repeated_after_its_base_was_deleted(cluster: Cluster,
                                                                    example: Example) -> None:
     """A patch inherits its base's scales, and fails as singular. The base is deleted, and the patch's
     submission is repeated.
 
     Promise: every request is safe to repeat, and deleting one job of a chain harms no other. The repeat
-    should find the failed job. It is told that the base was deleted, which is exit 5.
+    should find the failed job. It is told that the job keeps no scales to lend, which is exit 2.
 
     Cause: the scales are part of the input's digest, and a failed job keeps none (Api::scales in
     node/api/job_routes.cpp). So inherited_scales (client/upload/upload.cpp) turns to the lender.

@@ -154,3 +154,11 @@ def test_a_sound_model_of_two_materials_is_solved_by_any_method_and_transposed(
         example: Example, method: Method, transpose: bool) -> None:
     system = example("coating", 2000, seed=3)
     farsolve.solve(system.a, system.b, here=True, method=method, transpose=transpose)
+
+
+def test_local_factors_take_matlabs_row_of_loads(scratch: Path) -> None:
+    a, b = np.diag([1., 2, 4]), np.array([3., 5, 7])
+    with h5py.File(scratch / "loads.mat", "w") as file:
+        file.create_dataset("b", data=b[:, None]).attrs["MATLAB_class"] = np.bytes_("double")
+    with h5py.File(scratch / "loads.mat") as file, farsolve.lu_factor(a, here=True) as lu:
+        assert a @ farsolve.lu_solve(lu, file["b"]).ravel() == pytest.approx(b)

@@ -21,6 +21,7 @@ from .blocks import Blocks
 from .deadline import Deadline
 from .errors import InvalidInput, Timeout, Unavailable
 from .inputs import Numbers, open_loads, open_loads_of_known_shape, open_matrix
+from .sources import File
 from .status import Json
 
 if TYPE_CHECKING:
@@ -83,8 +84,10 @@ class LocalFactors:
         with ExitStack() as open_files:
             source = open_loads_of_known_shape(b, open_files)
             x = np.empty(source.shape or (), np.result_type(self.dtype, source.dtype))
-            if len(x) != self.n:
-                raise InvalidInput(f"b has the wrong length: it has {len(x)} rows, and A has {self.n}")
+            rows = len(np.atleast_1d(x))
+            is_matlabs_row = isinstance(source, File) and x.shape == (1, self.n)
+            if rows != self.n and not is_matlabs_row:
+                raise InvalidInput(f"b has the wrong length: it has {rows} rows, and A has {self.n}")
             if not x.size:
                 return x
             with self._turn:

@@ -305,10 +305,11 @@ class Reading {
           fmt::format("{} whose numbers repeat as a node's do", nodal - loads.begin() + 1 + has_an_index()));
   }
 
-  // A comment or an earlier line may be a title, such as "node forces". So there the numbers must fit too.
+  // Between spaces, a comment or an earlier line may be a title, such as "node forces". So there the numbers
+  // must fit too.
   bool is_headed_as_labels(Index column) const {
     if (column < std::ssize(heads_labels_) && heads_labels_[column]) return true;
-    return (is_whole_[column] || ascends_[column]) &&
+    return (delimiter_.sign != ' ' || is_whole_[column] || ascends_[column]) &&
            std::ranges::any_of(lines_above_, [&](const std::string& line) {
              const std::vector<std::string_view> cells = cells_of(line);
              return std::ssize(cells) == cols && is_heading_of_labels(cells[column]);

@@ -112,6 +112,7 @@ TEST(Tables, AColumnThatIsHeadedAsLabelsOrPlacesIsNoLoadWhateverItHolds) {
     EXPECT_THAT(read(text), HasSubstr("columns=")) << heading;
     EXPECT_EQ(read(text, "columns=2"), "2.5; 3.5; 1.5") << heading;
   }
+  EXPECT_THAT(read("dof,load\n-,kN\n2.1,2.5\n1.2,3.5\n1.1,1.5\n"), HasSubstr("columns="));
   EXPECT_THAT(read("# dof load\n1.1 2.5\n1.2 3.5\n2.1 1.5\n"), HasSubstr("columns="));
   EXPECT_EQ(read("# node forces\n3.5 2.5\n1.25 3.5\n2.5 1.5\n"), "3.5 2.5; 1.25 3.5; 2.5 1.5");
   EXPECT_EQ(read("# per node\n1.1 2.5\n1.2 3.5\n2.1 1.5\n"), "1.1 2.5; 1.2 3.5; 2.1 1.5");
