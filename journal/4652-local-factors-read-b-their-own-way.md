@@ -10,5 +10,5 @@
 **Cause.** `LocalFactors.solve` made an array of b before anything had looked at it. What a copy does not show of its origin travelled as `--entry-error`, which holds for both A and b, and later loads got none of it.
 **Fix.** b is opened as for a held solve, and handed over as for `solve(here=True)`: by its own path, or as a copy with its own rounding. A's rounding travels apart. The record of a later solve is that of a load case, so `entry_errors_of` decides for all three.
 Copies last as long as the factors.
-**Test.** The last four of `test_python_here_factors.py`.
+**Test.** Four in `test_python_here_factors.py`.
 **Cost.** The package and the command must be of one release for `lu_factor(here=True)`. The package carries its command.

@@ -28,6 +28,11 @@ HEAVY = {
     "*test_slow_distant_and_interrupted_lines*": 5,
     "*test_right_hand_sides_by_the_ten_thousand*": 5,
     "*test_a_running_job_is_spared_unless_forced*": 5,
+    "*/test_idle_claims.py::*": 5,
+    "*/test_mixed_releases.py::*": 5,
+    "*/test_held.py::*children*": 4,
+    "*/test_held.py::*forked_child*": 4,
+    "*test_a_refused_password*": 4,
     "*/test_lines.py::*arrived_of_a_body*": 3,
     "*/test_lines.py::*records_that_were_cut*": 3,
 }

@@ -27,9 +27,9 @@ def test_a_new_cluster_is_measured_once_and_then_learns_from_its_jobs(
 
     cluster.solve(example("random", 2000), precision="fp64")
     looks = [0]
-    wait_until(lambda: looks.append(stored_bytes(cluster)) or looks[-1] == looks[-2] > 0,
-               "the disks to settle", every_s=1)
-    assert 0.7 < first["disk"]["bytes"] / looks[-1] < 1.5
+    wait_until(lambda: looks.append(stored_bytes(cluster)) or looks[-1] == looks[-2]
+               and 0.7 * looks[-1] < first["disk"]["bytes"] < 1.5 * looks[-1],
+               "the disks to settle near the estimate", every_s=1)
     assert cluster.ask("estimate", 2000)["basis"]["jobs"] == 1
 
 

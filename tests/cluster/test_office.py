@@ -34,7 +34,7 @@ class Relay(socketserver.ThreadingTCPServer):
         self.address = f"127.0.0.1:{self.server_address[1]}"
         self.seen: list[bytes] = []
         self.openings: set[bytes] = set()
-        self.refusals: list[bytes] = []
+        self.refusals: list[float] = []  # their times
         self.greeting = b""  # before each reply
         self.cut_after: Callable[[int], bool] = lambda sent: False  # so many bytes from a client
 
@@ -48,7 +48,7 @@ class Tunnel(socketserver.StreamRequestHandler):
         target = head.split()[1].decode() if head.startswith(b"CONNECT ") else ""
         credentials = b"Proxy-Authorization: Basic " + base64.b64encode(self.server.secret) + b"\n"
         status = 407 if credentials not in head else 200 if target in self.server.workers else 403
-        self.server.refusals += [head] * (status == 407)
+        self.server.refusals += [time.monotonic()] * (status == 407)
         self.wfile.write(self.server.greeting + b"HTTP/1.0 %d Words\r\n\r\n" % status)
         return target if status == 200 else ""
 
@@ -132,10 +132,10 @@ def test_a_new_user_gets_the_proxy_but_not_the_admins_password(cluster: Cluster,
 
 def test_a_refused_password_is_not_sent_again(cluster: Cluster, scratch: Path) -> None:
     with serving(Relay(cluster, secret=b"ann:word")) as proxy:
-        began = time.monotonic()
         refusal = in_office(cluster, scratch, f'proxy = "http://ann:old@{proxy.address}"').run("list")
         assert refusal.code == UNAVAILABLE and "valid user and password" in refusal.stderr
-        assert 1 <= len(proxy.refusals) <= 1 + time.monotonic() - began  # one a second, until one is refused
+        # Only those that set out before the first refusal was heard may follow it. The command tries for 6 s.
+        assert len(proxy.refusals) <= 6 and proxy.refusals[-1] - proxy.refusals[0] < 3
         proxy.greeting = b"HTTP/1.1 100 Continue\r\n\r\n"
         in_office(cluster, scratch, f'proxy = "http://ann:word@{proxy.address}"').run("list").checked()
 

@@ -94,6 +94,9 @@ def test_a_process_that_only_solves_ends_its_own_pins_and_no_other(cluster: Clus
             np.save("lu.npy", lu)
             print(file=user.stdin)
             assert int(user.stdout.readline()) == 0
+        for _ in range(100):  # it lets go in the background
+            if [job["matrix"]["pinned"] for job in jobs()] == [False, False, True]:
+                break
         assert [job["matrix"]["pinned"] for job in jobs()] == [False, False, True]
         user.communicate()
         assert [job["matrix"]["pinned"] for job in jobs()] == [False, False, True]

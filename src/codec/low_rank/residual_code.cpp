@@ -78,7 +78,7 @@ FARSOLVE_VECTORIZED double largest_size(const double* x, Index count) {
 // Readers take a row or column whose factors are all zero for zeros, whatever its scale. The exception is the
 // smallest scale, under which an encoder cannot follow the entries.
 bool hides_entries(const Factors& factors, ConstTile tile) {
-  const auto [rows, cols, parts] = tile.shape;
+  const Index rows = tile.shape.rows, cols = tile.shape.cols, parts = tile.shape.parts;
   const auto passes_for_zeros = [&](const std::vector<double>& vectors, const std::vector<Small>& scales,
                                     Index k) {
     for (Index at = k * parts; at < factors.rank * std::ssize(scales) * parts;

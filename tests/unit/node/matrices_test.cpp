@@ -685,6 +685,19 @@ TEST_F(Matrices, ALoadCasePinsACacheWithParityAndItCountsOnce) {
   });
 }
 
+TEST_F(Matrices, AnOpenLoadCaseDoesNotKeepACacheFromGettingItsParityBack) {
+  cluster.run([&] {
+    solve("job");
+    cluster.at("a1", [](Worker& w) { return w.uploads().create("open", {160}, "job", {}, {}, {true}); })
+        .value();
+    wipe({"b1", "c1", "d1"});
+    sleep_for(Seconds(100));
+    for (const store::Holding& part : parts()) ASSERT_TRUE(part.protected_fully);
+    wipe({"a2", "b2", "c2"});
+    EXPECT_EQ(solve("case", {}, "job").state(), pb::SOLVED);
+  });
+}
+
 TEST_F(Matrices, ACacheWithAnOpenLoadCaseGetsItsParityOnceTheDisksHaveRoomAndNoSooner) {
   cluster.leave_no_room_for_parity_of_caches();
   cluster.run([&] {

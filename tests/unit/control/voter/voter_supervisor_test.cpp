@@ -161,12 +161,17 @@ TEST_F(Supervisors, FullDisksPutAFoundingOffAndNeverMakeItBeginEmpty) {
   });
 }
 
-TEST_F(Supervisors, SoDoDisksThatHang) {
+class SupervisorsWhoseDisksHang : public Supervisors, public testing::WithParamInterface<double> {};
+// At the second, the caller has just stopped asking them.
+INSTANTIATE_TEST_SUITE_P(For, SupervisorsWhoseDisksHang,
+                         testing::Values(4 * kLong.count(), (5 * kLong + kSoon).count()));
+
+TEST_P(SupervisorsWhoseDisksHang, PutAFoundingOffAndNeverBeginEmpty) {
   run([&] {
     for (int voter = 0; voter < 8; ++voter) voters[voter].node.lose_power(), voters[voter].hangs = true;
     const Index last_revision = voters[7].disk.revision();
     restart({0, 1, 2, 3, 4, 5, 6, 7});
-    sleep_for(5 * kLong + kSoon);  // the caller has just stopped asking them
+    sleep_for(Seconds(GetParam()));
     for (int voter = 0; voter < 8; ++voter) voters[voter].hangs = false;
     expect_all_to_vote_after_foundings(1);
     EXPECT_EQ(seed_revision(), last_revision);
