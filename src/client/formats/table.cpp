@@ -117,7 +117,8 @@ class Reading {
     if (columns_ || cols - first == 1) return;
     if ((first_is_unnamed_ && first == 0) || leading_[first].is_possible() || is_headed_as_labels(first)) {
       refuse(*file_,
-             "has a {0} column that may only number its rows; add columns={1}-{3} to its name to leave that "
+             "has a {0} column that may only number its rows, or hold labels; add columns={1}-{3} to its "
+             "name to leave that "
              "out, or columns={2}-{3} to keep it",
              first == 0 ? "first" : "second", first + 2, first + 1, cols);
     }
