@@ -17,3 +17,6 @@ No size or seed was changed, and nothing is retried. A second reader found two t
 And no wipe meets a part with one copy, which happened only by chance; `tests/unit/node/saving/one_copy_test.cpp` does that on the simulated clock.
 
 **Left as they were.** `test_the_ladder_is_climbed_once…` catches two rungs by polling, and the doctor's test believes one short measurement of a link. `test_queue.py` had its cores already.
+
+**A lead.** `LargeCluster.WhoseFirstPacketsAreSlow…` still passes, but now takes 427 s of one core in place of 140. With 160 workers in place of 400 it takes 23 s against 21.
+In the slow run all workers wait for snapshots within the first five steps, which they did not before. The dense code is unchanged. We suppose that a first poll came early and measured a tiny rate, which sets the limit on unsaved work. We have not shown that.
