@@ -40,7 +40,19 @@ One core of a 2.8 GHz Xeon with AVX-512, beside other work. Three runs of each, 
 | the SHA-256 of a raw part | 0.83 to 0.87 a GB | at a worker's first exact pass over that part |
 | its checksum | 0.03 to 0.05 a GB | every exact pass |
 
-So a raw job of 250,000 pays about 420 CPU-s once, or 1.6 s on 256 cores. That is by count: no whole job was timed.
+So a raw job of 250,000 pays about 420 CPU-s once, or 1.6 s on 256 cores. That is by count.
+
+A whole job was timed with all of 0.5.1's fixes together, so no figure is the proof's alone. It is `bench/run answer -n 48000 --example dam --mbit 10000 --pin --scratch /dev/shm --load-cases 1`, on 32 EPYC cores, with the commits in turn and no warm-up.
+A went raw in every run, so a coded job has not been timed. Each machine's first run was slow, and the second machine waited more for its host.
+
+| seconds | 186af844 | with the fixes | just before the fixes | with them, on that machine |
+|---|---|---|---|---|
+| the answer | 34.6, 20.9, 22.6 | 22.7, 22.8, 23.5 | 36.7, 21.6, 23.3 | 24.4, 25.0, 25.0 |
+| its refinement | 4.6, 3.4, 3.7 | 4.8, 5.0, 5.2 | 5.7, 3.8, 3.9 | 5.1, 5.8, 5.6 |
+| the acknowledgement | 52.3, 31.3, 33.2 | 34.4, 34.3, 34.6 | 58.6, 31.8, 33.8 | 36.2, 36.5, 37.2 |
+| a load case | 3.9, 4.1, 4.0 | 4.2, 4.3, 4.4 | 4.5, 3.6, 4.4 | 4.8, 4.8, 4.6 |
+
+Refinement takes about 1.5 s more. The SHA-256 of 18 GB on 16 workers would explain 1 s of that.
 
 ## Tests
 
