@@ -18,7 +18,10 @@ inline constexpr Index kPlainFormat = 4;
 // Directory::may_write() first, and stamp the records that use it with its format.
 enum class Feature : Index {
   coded_matrices = 5,
-  fp64_low_rank = 5,  // an attempt of that kind in a job's record, and its factors
+  fp64_low_rank = 5,    // an attempt of that kind in a job's record, and its factors
+  awaiting_owners = 6,  // Job.awaits_owner
+  idle_load_cases = 6,  // Claim.leaves_cache
+  leaving_workers = 6,  // Standing.has_left
 };
 constexpr Index format_of(Feature feature) { return Index(feature); }
 

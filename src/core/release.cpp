@@ -3,6 +3,6 @@
 namespace farsolve {
 
 const std::string_view kRelease = FARSOLVE_VERSION;
-const Index kDataFormat = 5;
+const Index kDataFormat = 6;
 
 }  // namespace farsolve

@@ -4,7 +4,7 @@
 
 namespace farsolve {
 
-const std::string_view kRelease = "0.6.0";
-const Index kDataFormat = 6;
+const std::string_view kRelease = "0.7.0";
+const Index kDataFormat = 7;
 
 }  // namespace farsolve

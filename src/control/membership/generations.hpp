@@ -72,6 +72,8 @@ class Generations {
   // See Standing.served_at_s.
   bool has_old_time_of_service();
   void note_service(double served_at_s);
+  // For a graceful stop. See Standing.has_left.
+  Status note_leaving();
 
   // These never wait.
   Ballot current() const { return fence_.ballot; }  // or 0

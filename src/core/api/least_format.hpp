@@ -17,8 +17,9 @@ inline Index least_format(const pb::Job& job) {
   const bool has_fp64_rung = std::ranges::any_of(job.attempts(), [](const pb::Attempt& attempt) {
     return attempt.method() == pb::LOW_RANK && attempt.precision() == pb::FP64;
   });
-  return std::max(takes_slabs ? format_of(Feature::coded_matrices) : least_format(job.matrix()),
-                  has_fp64_rung ? format_of(Feature::fp64_low_rank) : kPlainFormat);
+  return std::max({takes_slabs ? format_of(Feature::coded_matrices) : least_format(job.matrix()),
+                   has_fp64_rung ? format_of(Feature::fp64_low_rank) : kPlainFormat,
+                   job.awaits_owner() ? format_of(Feature::awaiting_owners) : kPlainFormat});
 }
 
 }  // namespace farsolve
