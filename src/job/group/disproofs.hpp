@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "job/protocol/wire.hpp"
 
@@ -20,6 +21,7 @@ class Disproofs {
     bool voids_attempt = false;               // its factors may rest on the same mistake
     std::optional<std::string> failure = {};  // the stored matrix is not the one that was sent
     std::optional<std::string> pause = {};    // nothing has helped
+    std::vector<Index> convicted = {};        // the parts that are to blame for the failure
   };
 
   void note(const std::string& worker, Other what);
