@@ -18,6 +18,7 @@ struct Packet {
   std::string header;
   Buffer payload;
   std::string label = {};  // a router's, of under 64 KiB
+  double due = 0;          // see due.hpp. It orders the sender's queues, and does not travel
 };
 
 // What one connection has carried since it was last asked. The peer's kernel acknowledges, so a busy or
