@@ -200,7 +200,8 @@ template <numeric::Entry E>
 void time_rounds(const matrix::Rows& rows, const Analysis& analysis, Index block, const Accuracy& accuracy,
                  Bytes memory) {
   const Tiling& tiling = analysis.tiling;
-  job::low_rank::CodedRunReader reader(rows, analysis, accuracy, 1, memory);
+  MemoryLedger ledger(memory);
+  job::low_rank::CodedRunReader reader(rows, analysis, accuracy, 1, ledger);
   StripCompressor<E> compressor(analysis, block, accuracy);
   while (!compressor.done()) {
     std::vector<Buffer> runs(tiling.width(block));

@@ -21,6 +21,7 @@
 #include "core/runtime/decoy.hpp"
 #include "core/runtime/event_loop.hpp"
 #include "core/runtime/log.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "core/runtime/restart.hpp"
 #include "core/runtime/watchdog.hpp"
 #include "diagnostics/examiner.hpp"
@@ -92,6 +93,11 @@ Bytes anonymous_memory() {
   Index size = 0, resident = 0, of_files = 0;
   std::ifstream("/proc/self/statm") >> size >> resident >> of_files;
   return (resident - of_files) * ::sysconf(_SC_PAGESIZE);
+}
+
+Bytes size_of_process(bool thorough) {
+  if (thorough) release_idle_buffers(), ::malloc_trim(0);
+  return anonymous_memory() + matrix::sandboxed_memory();
 }
 
 bool outgrows(Bytes limit) {
@@ -168,6 +174,7 @@ class RealWorker {
         [this](const HttpRequest& request) { return api_.handle(request); }, config.settings.threads,
         intake_memory(worker_.members().self()) / 2);
     memory_is_short = [this] { return leaves_uploads_short(worker_.solver(), worker_.members().self()); };
+    worker_.services().memory.set_gauge(size_of_process);
     cores_are_busy = CoreMeter(config.settings.threads);
   }
   ~RealWorker() {

@@ -131,7 +131,7 @@ Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
   return reservation;
 }
 
-// What jobs keep only to save time is not reserved: see SpareMemory.
+// What jobs keep only to save time is not reserved: see MemoryLedger.
 Bytes Reservations::memory_for(const Reservation& reservation, const Problem& problem,
                                Index equal_workers) const {
   Bytes memory =

@@ -15,8 +15,6 @@ namespace {
 
 // The coordinator may be paused. If it is gone, the epoch ends, and the call with it.
 constexpr Seconds kTimeToReport{120};
-// See coded_source(). With the dense loader's buffers, that fits the fixed working memory of 4 GiB workers.
-constexpr Index kMemoryPerRoom = 32;
 
 matrix::Models::Referee referee_of(const Services& services, const wire::MatrixPlan& plan) {
   return [services, coordinator = plan.coordinator(), epoch = plan.epoch()](pb::ModelReport report) {
@@ -50,9 +48,8 @@ std::shared_ptr<const matrix::Source> open_uploaded(const Services& services, ma
   if (!stored.has_coding())
     return matrix::stored_source(services.store, std::move(shape), std::move(find_holders));
   const auto cut = matrix::read_cut(services.store, shape.bucket, stored.coding(), shape.n, shape.dtype);
-  return matrix::coded_source(services.store, {shape.bucket, *cut}, cut,
-                              services.directory.self().memory / kMemoryPerRoom, std::move(find_holders),
-                              &services.spare_memory);
+  return matrix::coded_source(services.store, {shape.bucket, *cut}, cut, services.directory.self().memory,
+                              std::move(find_holders));
 }
 
 }  // namespace

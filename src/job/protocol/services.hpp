@@ -8,7 +8,7 @@
 #include "store/store.hpp"
 
 namespace farsolve {
-class SpareMemory;
+class MemoryLedger;
 }  // namespace farsolve
 
 namespace farsolve::matrix {
@@ -34,7 +34,7 @@ struct Services {
   const Settings& settings;
   UtilisationMeter& utilisations;
   RefinementMemory& refinement_memory;
-  SpareMemory& spare_memory;
+  MemoryLedger& memory;
   matrix::Surveys& surveys;
   matrix::Models& models;
   matrix::PatchReader& patch_reader;

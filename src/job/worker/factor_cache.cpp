@@ -124,7 +124,7 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
   };
   const auto taken = take<low_rank::Factors>(plan, memory, make, need);
   // Ranks are not known beforehand, so the caches that seemed to fit may have to go after all.
-  taken->drop_a_cache = [this] { return drop_oldest_cache() || spare_memory_.reclaim(); };
+  taken->drop_a_cache = [this] { return ledger_.audit(), drop_oldest_cache(); };
   taken->peers_bytes = [this, own = taken.get()] {
     Bytes sum = 0;
     for (const auto& [id, other] : factors_) {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <set>
 
-#include "core/spare_memory.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "job/worker/dense/factors.hpp"
 #include "job/worker/low_rank/factors.hpp"
 
@@ -17,8 +17,8 @@ class FactorCache {
  public:
   // `running` says whose factors must stay at the moment.
   using Running = std::function<std::set<FactorsId>()>;
-  FactorCache(Index threads, SpareMemory& spare_memory, Running running)
-      : threads_(threads), spare_memory_(spare_memory), running_(std::move(running)) {}
+  FactorCache(Index threads, MemoryLedger& ledger, Running running)
+      : threads_(threads), ledger_(ledger), running_(std::move(running)) {}
 
   // Of a worker's memory, by one attempt at its peak.
   struct Need {
@@ -65,7 +65,7 @@ class FactorCache {
   std::map<FactorsId, std::shared_ptr<HeldFactors>> factors_;
   Bytes planned_bytes_ = 0;
   const Index threads_;  // of the worker
-  SpareMemory& spare_memory_;
+  MemoryLedger& ledger_;
   const Running running_;
 };
 

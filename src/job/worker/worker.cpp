@@ -5,8 +5,8 @@
 
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "core/runtime/restart.hpp"
-#include "core/spare_memory.hpp"
 #include "job/group/link_check.hpp"
 #include "job/protocol/checks.hpp"
 #include "job/protocol/pace_trial.hpp"
@@ -34,8 +34,6 @@ constexpr double kMostWithGuests = 0.25;
 constexpr Seconds kTidyInterval{5};
 // A low-rank epoch goes on without a site that is cut off, and takes back those that still have its session.
 constexpr Seconds kLowRankOrphaned{180};
-// Of the memory, what the process may take while jobs keep something only to save time.
-constexpr double kMostWithSpare = 0.8;
 constexpr Seconds kMemoryGlance{0.2}, kIdleMemoryGlance{2};
 // Factors go with their matrix. A worker that has no piece of it cannot tell a cache from the tiles of a job
 // that waits for a quorum, so it keeps both for this long, or for as long as caches last.
@@ -357,11 +355,10 @@ class Worker::State {
   // Messages, packing and uploads ask nobody for room, so what only saves time must go before they need it.
   void watch_memory() {
     const Bytes memory = services_.directory.self().memory;
-    const auto limit = Bytes(kMostWithSpare * double(memory));
     for (bool is_busy = false;;) {
-      sleep_for(is_busy || services_.spare_memory.taken() > 0 ? kMemoryGlance : kIdleMemoryGlance);
+      sleep_for(is_busy || services_.memory.held(Worth::handy) > 0 ? kMemoryGlance : kIdleMemoryGlance);
       is_busy = factor_cache_.leave_headroom(memory);
-      while (services_.spare_memory.taken() > 0 && process_outgrows(limit)) services_.spare_memory.reclaim();
+      services_.memory.audit();
     }
   }
 
@@ -397,7 +394,7 @@ class Worker::State {
   const Services services_;
   const std::uint64_t incarnation_ = services_.runtime.random();
   LinkTester link_tester_{services_};
-  FactorCache factor_cache_{services_.directory.self().threads, services_.spare_memory,
+  FactorCache factor_cache_{services_.directory.self().threads, services_.memory,
                             [this] { return running_factors(); }};
   WarmMemory warm_{services_.runtime};
   scheduler::PauseMeter pause_meter_{services_.runtime, services_.settings};

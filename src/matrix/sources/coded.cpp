@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "core/probe.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 #include "matrix/sources/slab_source.hpp"
 
@@ -39,18 +40,19 @@ class KnownWeights {
 class CodedSource final : public SlabSource {
  public:
   CodedSource(store::Store& store, Shape shape, std::shared_ptr<const codec::Cut> cut, Bytes room,
-              FindHolders find_holders, SpareMemory* budget)
+              FindHolders find_holders)
       : SlabSource(std::move(shape), std::move(cut)),
         store_(store),
         weights_(store.companion<KnownWeights>().find(*this->cut())),
-        room_(budget, room, [this] { kept_.clear(); }),
+        most_kept_(room),
+        room_(&store.companion<MemoryLedger>(), Worth::handy, [this] { kept_.clear(), room_.set_held(0); }),
         find_holders_(std::move(find_holders)) {}
 
   void read_ahead(const Part& part) const override {
     for (const Part& slab : slabs_of(part)) {
       if (const auto here = copy_here(slab)) {
         store_.read_ahead(*here);
-      } else if (!part.holders.empty() && size_of(slab) <= room_.room()) {
+      } else if (!part.holders.empty() && may_keep(size_of(slab))) {
         get(slab, part);
       }
     }
@@ -61,6 +63,8 @@ class CodedSource final : public SlabSource {
     std::call_once(weights_->is_made, [this] { weights_->identity = codec::identity_of(*cut()); });
     return *weights_->identity;
   }
+
+  bool may_keep(Bytes size) const { return size <= std::min(most_kept_ - room_.held(), room_.room()); }
 
   // In any coding.
   std::optional<store::BlockId> copy_here(const Part& slab) const {
@@ -75,7 +79,8 @@ class CodedSource final : public SlabSource {
     const auto kept = kept_.find(slab.index);
     if (kept != kept_.end()) return kept->second;
     const Buffer bytes = fetch(slab, strip);
-    if (!kept_.contains(slab.index) && room_.take(bytes.size())) kept_.emplace(slab.index, bytes);
+    if (!kept_.contains(slab.index) && may_keep(bytes.size()) && room_.take(bytes.size()))
+      kept_.emplace(slab.index, bytes);
     return bytes;
   }
 
@@ -109,7 +114,8 @@ class CodedSource final : public SlabSource {
 
   store::Store& store_;
   const std::shared_ptr<KnownWeights::Weights> weights_;
-  mutable SpareMemory::Share room_;
+  const Bytes most_kept_;
+  mutable MemoryAccount room_;
   const FindHolders find_holders_;
   mutable std::map<Index, Buffer> kept_;                             // by slab
   mutable std::map<std::pair<Index, Digest>, Digest> latest_names_;  // by slab and content
@@ -121,9 +127,9 @@ class CodedSource final : public SlabSource {
 
 std::shared_ptr<const Source> coded_source(store::Store& store, Shape shape,
                                            std::shared_ptr<const codec::Cut> cut, Bytes room,
-                                           FindHolders find_holders, SpareMemory* budget) {
-  return std::make_shared<CodedSource>(store, std::move(shape), std::move(cut), room, std::move(find_holders),
-                                       budget);
+                                           FindHolders find_holders) {
+  return std::make_shared<CodedSource>(store, std::move(shape), std::move(cut), room,
+                                       std::move(find_holders));
 }
 
 }  // namespace farsolve::matrix

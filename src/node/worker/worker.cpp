@@ -8,6 +8,7 @@
 #include "control/voter/voter_gossip.hpp"
 #include "core/api/job_id.hpp"
 #include "core/runtime/log.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/paused_jobs.hpp"
 #include "job/held/held_solves.hpp"
@@ -102,8 +103,8 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
                surveys_, config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
       refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
-      spare_memory_(memory),
       scope_(seams.runtime) {
+  store_.companion<MemoryLedger>().set_memory(memory);
   if (seams.router) {
     speed_watch_ = std::make_unique<net::SpeedWatch>(
         seams.runtime, seams.rpc, *seams.router, members_, disk_.gauge(), supervisors_near(config_),
@@ -190,9 +191,10 @@ void Worker::wait_until_disk_is_dead() {
 }
 
 job::Services Worker::services() {
-  return {seams_.runtime, seams_.rpc,       seams_.disk,   members_,           store_,
-          table_,         config_.settings, utilisations_, refinement_memory_, spare_memory_,
-          surveys_,       models_,          patch_reader_, matrix_turns_};
+  return {
+      seams_.runtime, seams_.rpc,       seams_.disk,   members_,           store_,
+      table_,         config_.settings, utilisations_, refinement_memory_, store_.companion<MemoryLedger>(),
+      surveys_,       models_,          patch_reader_, matrix_turns_};
 }
 
 Status Worker::run_job(const control::Admission& admission) {

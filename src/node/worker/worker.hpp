@@ -12,7 +12,6 @@
 #include "core/config.hpp"
 #include "core/disk/disk_monitor.hpp"
 #include "core/runtime/rpc.hpp"
-#include "core/spare_memory.hpp"
 #include "job/coordinator/epoch/matrix_turns.hpp"
 #include "job/coordinator/record/utilisation_meter.hpp"
 #include "job/protocol/refinement_memory.hpp"
@@ -111,7 +110,6 @@ class Worker {
   CoordinatorMonitor coordinator_monitor_{seams_.runtime, seams_.rpc, members_};
   job::UtilisationMeter utilisations_{seams_.rpc};
   job::RefinementMemory refinement_memory_;
-  SpareMemory spare_memory_;
   job::MatrixTurns matrix_turns_;
   Overview overview_{seams_.runtime,
                      seams_.rpc,

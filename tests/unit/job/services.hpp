@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/spare_memory.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "job/coordinator/epoch/matrix_turns.hpp"
 #include "job/coordinator/record/utilisation_meter.hpp"
 #include "job/protocol/refinement_memory.hpp"
@@ -23,14 +23,13 @@ inline void run_with_services(store::Cluster& cluster, world::SimulatedEtcd& etc
     MatrixTurns turns;
     UtilisationMeter utilisations(node.rpc());
     RefinementMemory memory(kGiB, [] { return 0; });
-    SpareMemory spare(kGiB);
     matrix::Surveys surveys;
     const store::Cluster::View view(cluster, self);
     matrix::Models models(node.runtime(), node.rpc(), node.disk(), store, view, nullptr);
     matrix::PatchReader patch_reader(node.runtime(), node.rpc(), store, view);
     const Settings settings;
-    body({node.runtime(), node.rpc(), node.disk(), view, store, jobs, settings, utilisations, memory, spare,
-          surveys, models, patch_reader, turns});
+    body({node.runtime(), node.rpc(), node.disk(), view, store, jobs, settings, utilisations, memory,
+          store.companion<MemoryLedger>(), surveys, models, patch_reader, turns});
     return true;
   };
   cluster.run([&] {

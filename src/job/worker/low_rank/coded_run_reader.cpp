@@ -6,17 +6,11 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-// Of a worker's memory, for the sketches that are kept, the near tiles, and the runs that are being made.
-constexpr Bytes kMemoryPerKept = 12, kMemoryPerHeld = 10, kMemoryPerPacking = 8;
+// Of a worker's memory, the most for the runs that one job is making.
+constexpr Bytes kMemoryPerPacking = 8;
 // For a compressor that is expected. It outlasts a usual pause.
 constexpr Seconds kLongestWait{2.5};
 constexpr double kRoundsOfPatience = 2;
-
-// A worker with so few parts has little else in its memory, and should hold a late twin's too.
-Bytes room_for_tiles(const matrix::Rows& rows, Bytes memory) {
-  constexpr Index kFewParts = 4, kMemoryPerHeldOfFew = 5;
-  return memory / (std::ssize(rows.parts()) <= kFewParts ? kMemoryPerHeldOfFew : kMemoryPerHeld);
-}
 
 }  // namespace
 
@@ -25,23 +19,27 @@ bool CodedRunReader::Request::is_done() const {
 }
 
 CodedRunReader::CodedRunReader(const matrix::Rows& rows, const Analysis& analysis, const Accuracy& accuracy,
-                               Index threads, Bytes memory, SpareMemory* budget)
+                               Index threads, MemoryLedger& memory)
     : rows_(rows),
       tiling_(analysis.tiling),
       places_(analysis,
               [&cols = rows.shape().cols](Index column) { return cols.group_at(cols.position_of(column)); }),
       near_(rows, analysis, accuracy),
       position_of_(inverse_of(tiling_.rows)),
-      most_of_one_(room_for_tiles(rows, memory) / threads),
-      most_packing_(memory / kMemoryPerPacking / threads),
-      room_to_keep_(budget, memory / kMemoryPerKept, [this] { kept_.clear(); }),
-      room_to_hold_(budget, room_for_tiles(rows, memory),
-                    [this] {
-                      for (auto& [part, queue] : queues_) queue.held.reset();
-                    }),
+      memory_(memory),
+      threads_(threads),
+      room_to_keep_(&memory, Worth::handy, [this] { drop_sketches(); }),
+      room_to_hold_(&memory, Worth::handy, [this] { drop_tiles(); }),
       decoding_(threads) {}
 
-void CodedRunReader::drop_kept() { room_to_keep_.close(), room_to_hold_.close(); }
+void CodedRunReader::drop_kept() { keeps_ = false, drop_sketches(), drop_tiles(); }
+
+void CodedRunReader::drop_sketches() { kept_.clear(), room_to_keep_.set_held(0); }
+
+void CodedRunReader::drop_tiles() {
+  for (auto& [part, queue] : queues_) queue.held.reset();
+  room_to_hold_.set_held(0);
+}
 
 void CodedRunReader::read(const matrix::Part& part, Order order, std::vector<WantedRow>& rows) {
   Queue& queue = queues_[part.index];
@@ -85,8 +83,7 @@ void CodedRunReader::await_company(Index part) {
     for (const auto& request : queue.waiting) strips.erase(strip_of(*request));
     return strips;
   };
-  const bool may_be_held =
-      !queue.is_too_large && last_size_ && *last_size_ <= std::min(room_to_hold_.room(), most_of_one_);
+  const bool may_be_held = !queue.is_too_large && last_size_ && *last_size_ <= room_for_tiles();
   const auto may_begin = [&] {
     return queue.waiting.empty() || queue.held || may_be_held || (knows_askers && absent().empty()) ||
            std::ranges::any_of(queue.waiting, [](const auto& request) { return request->order.is_first(); });
@@ -109,7 +106,7 @@ auto CodedRunReader::rows_to_sketch_ahead(Index part) -> std::shared_ptr<Request
     ahead->order = request->order;
     for (const WantedRow& row : request->rows) asked.insert(row.position);
   }
-  if (asked.empty() || room_to_keep_.room() == 0 || std::exchange(queue.has_sketched_ahead, true))
+  if (asked.empty() || !keeps_ || room_to_keep_.room() == 0 || std::exchange(queue.has_sketched_ahead, true))
     return ahead;
   for (const Index row : rows_.shape().rows_of(part)) {
     if (!asked.contains(position_of_[row])) ahead->rows.push_back({position_of_[row]});
@@ -142,7 +139,7 @@ void CodedRunReader::serve(const matrix::Part& part) {
       queue.expected.erase(strip_of(*request));
     }
     for (const WantedRow& row : ahead->rows) {
-      if (row.runs && !kept_.contains(row.position) && room_to_keep_.take(row.runs->size()))
+      if (keeps_ && row.runs && !kept_.contains(row.position) && room_to_keep_.take(row.runs->size()))
         kept_.emplace(row.position, Kept{ahead->order, *row.runs});
     }
     for (const auto& request : queue.waiting) take_kept(*request);
@@ -161,7 +158,7 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
   }
   HeldTiles<E> tiles;
   Bytes size = 0;
-  const Bytes room = queue.is_too_large ? -1 : std::min(room_to_hold_.room(), most_of_one_);
+  const Bytes room = queue.is_too_large ? -1 : room_for_tiles();
   bool has_terms = false;
   near_.scan<E>(part, [&](Index first_col, const NearTile<E>& tile) {
     visit(first_col, tile);
@@ -174,7 +171,7 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
   });
   if (has_terms) probe("low_rank.runs_from_coded_factors");
   last_size_ = size;
-  queue.is_too_large = size > room || !room_to_hold_.take(size);
+  queue.is_too_large = size > room || !keeps_ || !room_to_hold_.take(size);
   if (queue.is_too_large) return;
   queue.held = std::make_shared<decltype(Queue::held)::element_type>(std::move(tiles));
 }
@@ -185,16 +182,19 @@ void CodedRunReader::decode(const matrix::Part& part, const Requests& requests) 
   const matrix::Shape& shape = rows_.shape();
   std::vector<typename TilePacker<E>::Row> packed;
   std::vector<WantedRow*> takers;
+  const Bytes most =
+      std::min(memory_.memory() / kMemoryPerPacking, memory_.room(Worth::needed) / 2) / threads_;
   Bytes memory = 0;
   for (const auto& request : requests) {
     for (WantedRow& row : request->rows) {
-      if (row.runs || memory > most_packing_) continue;
+      if (row.runs || memory > most) continue;
       packed.push_back(
           {shape.place_of(tiling_.rows[row.position]), row.position, &request->order, row.own_tiles});
       memory += TilePacker<E>::memory_for(places_, packed.back());
       takers.push_back(&row);
     }
   }
+  const auto charge = memory_.note(memory);
   std::optional<TilePacker<E>> packer;
   offload(Lane::compute, [&] { packer.emplace(places_, std::move(packed)); });
   scan<E>(part, [&](Index first_col, const NearTile<E>& tile) {

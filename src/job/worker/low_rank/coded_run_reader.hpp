@@ -4,7 +4,7 @@
 #include <set>
 #include <variant>
 
-#include "core/spare_memory.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "job/protocol/low_rank_wire.hpp"
 #include "job/worker/low_rank/near_tiles.hpp"
 
@@ -25,7 +25,7 @@ class CodedRunReader {
  public:
   // The rows and the analysis must outlive it. It is made in a fiber.
   CodedRunReader(const matrix::Rows& rows, const Analysis& analysis, const Accuracy& accuracy, Index threads,
-                 Bytes memory, SpareMemory* budget = nullptr);
+                 MemoryLedger& memory);
 
   // Fills in the runs of some rows of the part, at least one, which lie in one strip. Throws Failure.
   void read(const matrix::Part& part, Order order, std::vector<WantedRow>& rows);
@@ -63,6 +63,9 @@ class CodedRunReader {
   };
 
   Index strip_of(const Request& request) const { return tiling_.block_of(request.rows[0].position); }
+  Bytes room_for_tiles() const { return keeps_ ? room_to_hold_.room() / threads_ : 0; }
+  void drop_sketches();
+  void drop_tiles();
   void take_kept(Request& request);
   void serve(const matrix::Part& part);
   void await_company(Index part);
@@ -77,10 +80,12 @@ class CodedRunReader {
   const ColumnPlaces places_;
   const NearTiles near_;
   const std::vector<Index> position_of_;
-  const Bytes most_of_one_, most_packing_;
+  MemoryLedger& memory_;
+  const Index threads_;
   std::map<Index, Queue> queues_;  // by part
   std::map<Index, Kept> kept_;     // by position
-  SpareMemory::Share room_to_keep_, room_to_hold_;
+  MemoryAccount room_to_keep_, room_to_hold_;
+  bool keeps_ = true;
   std::optional<Bytes> last_size_;  // of a part's near tiles
   Seconds last_decoding_{};
   Semaphore decoding_;

@@ -37,8 +37,7 @@ Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, cons
       epoch_(epoch),
       rows_(rows),
       factors_(factors),
-      reader_(rows, services.directory.self().threads, services.directory.self().memory,
-              &services.spare_memory),
+      reader_(rows, services.directory.self().threads, services.memory),
       model_(rows.source(), services.directory.self().threads),
       memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)),
       strips_(strips_at_once(rows.shape(), factors.attempt, services.directory.self().memory)) {}

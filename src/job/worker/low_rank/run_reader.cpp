@@ -8,9 +8,6 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-// Of a worker's memory, for rows that are sketched ahead.
-constexpr Bytes kMemoryPerKept = 32;
-
 WantedRow row_in(const wire::ReadRuns::Row& asked, const Tiling& tiling) {
   validate(is_below(asked.position(), tiling.n()) && asked.own_tiles_size() <= tiling.blocks() &&
                all_below(asked.own_tiles(), tiling.blocks()),
@@ -28,24 +25,23 @@ Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
 
 }  // namespace
 
-RunReader::RunReader(const matrix::Rows& rows, Index threads, Bytes memory, SpareMemory* budget)
+RunReader::RunReader(const matrix::Rows& rows, Index threads, MemoryLedger& memory)
     : rows_(rows),
       threads_(threads),
       memory_(memory),
-      budget_(budget),
       reading_(threads + 1),
       reading_only_copies_(threads + 1) {
   for (const matrix::Part& part : rows.parts()) unread_.insert(part.index);
 }
 
 void RunReader::drop_kept() {
-  kept_.clear(), kept_bytes_ = 0;
+  kept_.clear(), room_to_keep_.set_held(0);
   if (coded_) coded_->drop_kept();
 }
 
 Buffer RunReader::read_coded(const Analysis& analysis, const Accuracy& accuracy,
                              const wire::ReadRuns& request) {
-  if (!coded_) coded_.emplace(rows_, analysis, accuracy, threads_, memory_, budget_);
+  if (!coded_) coded_.emplace(rows_, analysis, accuracy, threads_, memory_);
   const Order order = order_in(request, analysis.tiling);
   std::vector<std::vector<WantedRow>> rows(request.parts_size());
   for_each_index(request.parts_size(), request.parts_size(), [&](Index i) {
@@ -87,13 +83,13 @@ auto RunReader::read_part(const Tiling& tiling, const RowPacker::Prepared& order
     WantedRow checked = row_in(asked, tiling);
     Row& row = rows[tiling.rows[checked.position]] = {checked.position, std::move(checked.own_tiles)};
     if (const auto kept = kept_.extract(row.position)) {
-      kept_bytes_ -= kept.mapped().runs.size();
+      room_to_keep_.give_back(kept.mapped().runs.size());
       if (kept.mapped().order == order.order && row.own_tiles.empty()) row.runs = kept.mapped().runs;
       if (!row.runs.empty()) probe("low_rank.sketched_row_ahead");
     }
   }
   const Index number = part.block().index();
-  if (unread_.erase(number) > 0 && order.order.is_first() && kept_bytes_ < memory_ / kMemoryPerKept) {
+  if (unread_.erase(number) > 0 && order.order.is_first() && room_to_keep_.room() > 0) {
     for (const Index row : rows_.shape().rows_of(number))
       rows.try_emplace(row, Row{.position = position_of_[row], .is_wanted = false});
   }
@@ -114,8 +110,8 @@ auto RunReader::read_part(const Tiling& tiling, const RowPacker::Prepared& order
   for (auto& [index, row] : rows) {
     if (row.is_wanted) {
       wanted.push_back(std::move(row));
-    } else if (kept_.try_emplace(row.position, Kept{order.order, row.runs}).second) {
-      kept_bytes_ += row.runs.size();
+    } else if (!kept_.contains(row.position) && room_to_keep_.take(row.runs.size())) {
+      kept_.emplace(row.position, Kept{order.order, row.runs});
     }
   }
   return wanted;

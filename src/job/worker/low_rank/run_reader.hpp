@@ -14,7 +14,7 @@ namespace farsolve::job::low_rank {
 class RunReader {
  public:
   // `rows` must outlive it.
-  RunReader(const matrix::Rows& rows, Index threads, Bytes memory, SpareMemory* budget = nullptr);
+  RunReader(const matrix::Rows& rows, Index threads, MemoryLedger& memory);
 
   // The analysis must be the same in every call, and outlive the reader. Throws Failure.
   Buffer read(const Analysis& analysis, const Accuracy& accuracy, const wire::ReadRuns& request);
@@ -38,13 +38,12 @@ class RunReader {
 
   const matrix::Rows& rows_;
   const Index threads_;
-  const Bytes memory_;
-  SpareMemory* const budget_;
+  MemoryLedger& memory_;
   std::set<Index> unread_;  // of this worker's own parts
   std::optional<RowPacker> packer_;
   std::vector<Index> position_of_;
   std::map<Index, Kept> kept_;  // by position
-  Bytes kept_bytes_ = 0;
+  MemoryAccount room_to_keep_{&memory_, Worth::handy, [this] { kept_.clear(), room_to_keep_.set_held(0); }};
   Semaphore preparing_{1}, reading_;
   // A slow reader has a long queue, of requests that others will answer first. These must not wait behind it.
   Semaphore reading_only_copies_;

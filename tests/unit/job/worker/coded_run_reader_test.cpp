@@ -57,7 +57,10 @@ class CodedRunReaderTest : public testing::Test {
     source_->decodings = 0;
     world::World world(1);
     world.run([&] {
-      CodedRunReader reader(rows_, analysis_, {}, 1, memory);
+      MemoryLedger ledger(memory);
+      MemoryAccount job(&ledger, Worth::needed);
+      job.expect(ledger.room(Worth::handy) - memory / 8);  // which leaves caches an eighth
+      CodedRunReader reader(rows_, analysis_, {}, 1, ledger);
       reader_ = &reader;
       body();
     });

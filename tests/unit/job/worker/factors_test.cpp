@@ -176,7 +176,7 @@ TEST(EngineWindow, ThePanelsOfTheFullSizeFitAfterTheLossOfASiteOrAMinority) {
 }
 
 TEST(FactorCache, ALoadCaseThatFailsLeavesTheTilesOfAJobThatIsSetAside) {
-  SpareMemory spare(kGiB);
+  MemoryLedger spare(kGiB);
   FactorCache cache(1, spare, [] { return std::set<FactorsId>(); });
   const auto run = [&](const std::string& job_id) {
     wire::Prepare plan;
@@ -211,7 +211,7 @@ TEST(FactorCache, EarlierFactorsMakeWayForTheSlabsOfSinglePrecision) {
     return plan;
   };
   const auto are_kept = [&](Bytes memory) {
-    SpareMemory spare(memory);
+    MemoryLedger spare(memory);
     FactorCache cache(1, spare, [] { return std::set<FactorsId>(); });
     {
       const auto earlier = cache.take(plan_of(kSmall), memory);
@@ -246,7 +246,7 @@ class FullProcess : public testing::Test {
 
   static inline const FactorCache* measured = nullptr;
   std::set<FactorsId> running;
-  SpareMemory spare{kMemory};
+  MemoryLedger spare{kMemory};
   FactorCache cache{1, spare, [this] { return running; }};
   bool (*const measure)(Bytes) = std::exchange(process_outgrows,
                                                [](Bytes) { return measured->all().size() > 1; });
@@ -307,18 +307,6 @@ TEST_F(FullProcess, DropsTheLowRankTilesOfAJobThatWaitsOnlyAfterTheCaches) {
     const auto neighbour = take(4);
     EXPECT_TRUE(factors->has_room(kMore, kMemory));
     EXPECT_FALSE(cache.all().contains(1));
-  });
-}
-
-TEST_F(FullProcess, TakesBackWhatAnyJobKeepsToSaveTimeBeforeItIsShort) {
-  static bool is_held;
-  is_held = true;
-  process_outgrows = [](Bytes) { return is_held; };
-  world.run([&] {
-    SpareMemory::Share tiles(&spare, kMemory, [] { is_held = false; });
-    ASSERT_TRUE(tiles.take(kMiB));
-    EXPECT_TRUE(take(1)->has_room(kMore, kMemory));
-    EXPECT_FALSE(is_held);
   });
 }
 

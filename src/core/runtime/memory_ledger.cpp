@@ -1,0 +1,205 @@
+#include "core/runtime/memory_ledger.hpp"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+#include <set>
+
+#include "core/probe.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve {
+namespace {
+
+constexpr Bytes kWithoutLimit = Bytes(1) << 60;
+// For the code, the sockets, and what messages and kernels take between two audits.
+constexpr Bytes kLeastReserve = 40 * kMiB, kMostReserve = 512 * kMiB, kMemoryPerReserve = 10;
+// Beyond this part of the memory, what saves a job a little time takes only room that is free.
+constexpr Bytes kMemoryPerHandy = 3;
+// A cache that was in use may be free by then.
+constexpr Seconds kBetweenTries{0.1};
+
+}  // namespace
+
+struct MemoryAccount::Line {
+  Bytes planned() const { return std::max(held, expected); }
+
+  Worth worth;
+  std::function<void()> give_way;
+  Bytes held = 0, expected = 0;
+  Index used = 0;  // by the ledger's count
+};
+
+struct MemoryLedger::State {
+  using Line = MemoryAccount::Line;
+  using Place = std::pair<double, Index>;
+
+  Bytes& held_at(Worth worth) { return held[std::size_t(worth)]; }
+  Bytes held_below(Worth worth) const { return std::reduce(held.begin(), held.begin() + Index(worth)); }
+  Bytes all_held() const { return std::reduce(held.begin(), held.end()); }
+  Bytes reserve() const {
+    return std::min(memory / 2, std::clamp(memory / kMemoryPerReserve, kLeastReserve, kMostReserve));
+  }
+
+  // With nothing giving way. It may be negative.
+  Bytes free_for(Worth worth) const {
+    return memory - reserve() - unlisted - all_held() - (worth < Worth::dear ? awaited : 0);
+  }
+
+  Bytes room_for(Worth worth) {
+    if (worth < Worth::needed && !queue.empty()) return 0;
+    Bytes room = free_for(worth) + held_below(worth);
+    if (worth == Worth::handy)
+      room = std::max(free_for(worth), std::min(room, memory / kMemoryPerHandy - held_at(worth)));
+    return std::max<Bytes>(0, room);
+  }
+
+  void change(Line& line, const auto& how) {
+    const auto count = [&](Bytes sign) {
+      held_at(line.worth) += sign * line.held, awaited += sign * (line.planned() - line.held);
+    };
+    count(-1), how(), count(1);
+    require(line.held >= 0, "no more memory is given back than was taken");
+    if (!queue.empty()) ++changes, changed.notify();
+  }
+
+  // Until `size` is free for `whom`, or none that is worth less than `below` has more to give.
+  void clear(Bytes size, Worth whom, Worth below) {
+    std::set<Index> asked_in_vain;
+    while (free_for(whom) < size) {
+      const Line* next = nullptr;
+      for (const Line* line : lines) {
+        if (line->worth >= below || line->held == 0 || asked_in_vain.contains(line->used)) continue;
+        if (!next || std::pair(line->worth, line->used) < std::pair(next->worth, next->used)) next = line;
+      }
+      if (!next) return;
+      const Bytes before = held_below(below);
+      const Index name = next->used;
+      if (const auto give_way = next->give_way) give_way();
+      held_below(below) < before ? probe("memory.cache_gave_way") : void(asked_in_vain.insert(name));
+    }
+  }
+
+  // So that `size` more would leave the expected room too, as far as that costs only lesser caches.
+  void make_room(Bytes size, Worth worth) {
+    clear(size, Worth::idle, std::min(worth, Worth::dear));
+    clear(size, worth, worth);
+  }
+
+  void measure(bool thorough) { unlisted = gauge ? std::max<Bytes>(0, gauge(thorough) - all_held()) : 0; }
+
+  bool take(Line& line, Bytes size) {
+    if (size > 0 && size > room_for(line.worth)) return false;
+    if (size > 0) make_room(size, line.worth);
+    if (size > 0 && size > free_for(line.worth)) return false;
+    change(line, [&] { line.held += size, line.used = ++clock; });
+    return true;
+  }
+
+  bool await(double since_s, Seconds patience, const std::function<bool()>& attempt) {
+    if ((queue.empty() || since_s < queue.begin()->first) && attempt()) return true;
+    probe("memory.waited_for_room");
+    const Place place{since_s, ++clock};
+    queue.insert(place);
+    const std::shared_ptr<void> leave(nullptr,
+                                      [&](void*) { queue.erase(place), ++changes, changed.notify(); });
+    for (const Instant deadline = now() + patience; now() < deadline;) {
+      changed.wait_for(std::min<Seconds>(kBetweenTries, deadline - now()),
+                       [&, seen = changes] { return changes != seen; });
+      if (*queue.begin() == place && attempt()) return true;
+    }
+    return attempt();
+  }
+
+  Bytes memory = kWithoutLimit;
+  Gauge gauge;
+  std::array<Bytes, 4> held{};  // by worth
+  Bytes awaited = 0;            // expected, and not held yet
+  Bytes unlisted = 0;
+  std::set<Line*> lines;
+  std::set<Place> queue;
+  Index clock = 0, changes = 0, permits = 0;
+  Signal changed;
+};
+
+MemoryLedger::MemoryLedger() : state_(std::make_shared<State>()) {}
+MemoryLedger::MemoryLedger(Bytes memory) : MemoryLedger() { set_memory(memory); }
+void MemoryLedger::set_memory(Bytes memory) { state_->memory = memory; }
+void MemoryLedger::set_gauge(Gauge gauge) { state_->gauge = std::move(gauge), state_->unlisted = 0; }
+
+// One permit at a time may draw on the reserve, so that a full worker still gets on.
+auto MemoryLedger::acquire(Bytes size, double since_s, Seconds patience) -> Permit {
+  const auto account = std::make_shared<MemoryAccount>(this, Worth::needed);
+  const auto attempt = [&] {
+    if (account->take(size)) return true;
+    if (state_->permits > 0 || size > state_->reserve() / 2) return false;
+    return account->set_held(size), true;
+  };
+  if (!state_->await(since_s, patience, attempt)) throw Failure(shortage(size));
+  ++state_->permits;
+  return {nullptr, [account, state = state_](void*) { --state->permits, account->set_held(0); }};
+}
+
+auto MemoryLedger::note(Bytes size) -> Permit {
+  const auto account = std::make_shared<MemoryAccount>(this, Worth::needed);
+  state_->make_room(size, Worth::dear);
+  account->set_held(size);
+  return account;
+}
+
+Error MemoryLedger::shortage(Bytes size) const {
+  probe("memory.refused");
+  return error(Code::unavailable, "a worker is short of memory: {:.0f} MB are wanted, and {:.0f} are free",
+               double(size) / 1e6, double(room(Worth::needed)) / 1e6);
+}
+
+// Pages that are only waiting to be used again must not cost a cache.
+void MemoryLedger::audit() {
+  state_->measure(false);
+  const bool has_lesser_caches = state_->held_below(Worth::dear) > 0;
+  if (state_->free_for(has_lesser_caches ? Worth::idle : Worth::needed) >= 0) return;
+  state_->measure(true);
+  state_->make_room(0, Worth::needed);
+}
+
+Bytes MemoryLedger::memory() const { return state_->memory; }
+Bytes MemoryLedger::held(Worth worth) const { return state_->held_at(worth); }
+Bytes MemoryLedger::unlisted() const { return state_->unlisted; }
+Bytes MemoryLedger::room(Worth worth) const { return state_->room_for(worth); }
+
+MemoryAccount::MemoryAccount(MemoryLedger* ledger, Worth worth, std::function<void()> give_way)
+    : ledger_(ledger ? ledger->state_ : MemoryLedger().state_), line_(new Line{worth, std::move(give_way)}) {
+  ledger_->lines.insert(line_.get());
+  touch();
+}
+
+MemoryAccount::~MemoryAccount() {
+  ledger_->change(*line_, [&] { line_->held = line_->expected = 0; });
+  ledger_->lines.erase(line_.get());
+}
+
+Bytes MemoryAccount::held() const { return line_->held; }
+Bytes MemoryAccount::room() const { return ledger_->room_for(line_->worth); }
+bool MemoryAccount::take(Bytes size) { return ledger_->take(*line_, size); }
+
+bool MemoryAccount::take(Bytes size, double since_s, Seconds patience) {
+  return ledger_->await(since_s, patience, [&] { return take(size); });
+}
+
+void MemoryAccount::give_back(Bytes size) { set_held(line_->held - size); }
+
+void MemoryAccount::set_held(Bytes size) {
+  if (size != line_->held) ledger_->change(*line_, [&] { line_->held = size; });
+}
+
+void MemoryAccount::expect(Bytes size) {
+  if (size != line_->expected) ledger_->change(*line_, [&] { line_->expected = size; });
+}
+
+void MemoryAccount::set_worth(Worth worth) {
+  if (worth != line_->worth) ledger_->change(*line_, [&] { line_->worth = worth; });
+}
+
+void MemoryAccount::touch() { line_->used = ++ledger_->clock; }
+
+}  // namespace farsolve
