@@ -116,6 +116,7 @@ class Generations {
   Index active_format_ = 0;
   ClusterId told_of_roster_ = 0;
   bool disk_has_past_ = false;
+  bool is_leaving_ = false;
   Ballot refused_by_ = 0;
   Outcome anchored_roster_;               // of the latest anchor, which the next one tries first
   std::pair<Ballot, Index> anchored_at_;  // its generation, and the registry's version

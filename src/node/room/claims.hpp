@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/room/idle_load_cases.hpp"
 #include "node/room/room_finder.hpp"
 
 namespace farsolve::node {
@@ -24,7 +25,7 @@ class Claims {
  public:
   Claims(Rpc& rpc, control::JobTable& table, const Directory& directory, store::Store& store,
          const Settings& settings)
-      : table_(table), store_(store), finder_(rpc, table, directory, store, settings) {}
+      : table_(table), store_(store), finder_(rpc, table, directory, store, settings), holds_(table) {}
 
   // Returns the job once its claim is granted, or it is past uploading. Until then fails with no_space,
   // and shows the reason in the job.
@@ -49,6 +50,7 @@ class Claims {
   void give_up_if_unfit(const pb::Job& job);
   void give_up(const pb::Job& job);
   RoomFinder& finder() { return finder_; }
+  LoadCaseHolds& holds() { return holds_; }
 
  private:
   void end_stalemate(const pb::Job& job, const store::Line& line);
@@ -59,6 +61,7 @@ class Claims {
   control::JobTable& table_;
   store::Store& store_;
   RoomFinder finder_;
+  LoadCaseHolds holds_;
   std::map<std::string, Instant> stalemates_;  // since when, by the load case that waits
 };
 

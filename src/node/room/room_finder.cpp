@@ -94,7 +94,7 @@ Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store:
   // Even behind others, so that all who fit get in together. But an idle claim lapses before any cache goes.
   store::Ledger alive = counted;
   for (auto* uploads : {&alive.line.granted, &alive.line.waiting_ahead})
-    std::erase_if(*uploads, [&](const OpenClaim& upload) { return may_be_abandoned(upload); });
+    std::erase_if(*uploads, [&](const OpenClaim& upload) { return !has_shown_life(upload, job.id()); });
   Bytes capacity = 0;
   for (const Member& worker : ledger.disks.takers()) capacity += worker.disk_total;
   // An upload that even empty disks would not let in has to wait for the others anyway.
@@ -105,16 +105,17 @@ Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store:
   return error(Code::no_space, "{} ({})", wait(counted.line).message, kFilledByPins);
 }
 
-// A touch has no time, so an old upload's first one may be of any age.
-bool RoomFinder::may_be_abandoned(const OpenClaim& upload) {
-  std::erase_if(last_touches_,
-                [&](const auto& entry) { return now() - entry.second.seen_at > lapse_after_; });
-  LastTouch& last = last_touches_.try_emplace(upload.id, LastTouch{upload.touched, now()}).first->second;
-  if (upload.touched > last.revision) last = {upload.touched, now(), true};
-  if (last.is_news) return false;
-  const auto job = table_.peek(upload.id);
-  return !job || Seconds(this_runtime().cluster_time_s() - job->timing().created_at_s()) >=
-                     std::min(lapse_after_, Seconds(settings_.upload_expiry_s));
+// Since the claimant has come. Whatever it did before, it may have been abandoned a moment ago. Touches are
+// rare, so what it has stored is looked at too.
+bool RoomFinder::has_shown_life(const OpenClaim& upload, const std::string& claimant) {
+  std::erase_if(sightings_, [&](const auto& entry) { return now() - entry.second.seen_at > lapse_after_; });
+  const std::pair key(claimant, upload.id);
+  if (sightings_.contains(key) && sightings_.at(key).is_news) return true;
+  const auto& buckets = upload.claim.buckets();
+  const Bytes stored = holds_room(upload.claim) ? store_.room({buckets.begin(), buckets.end()}).stored : 0;
+  Sighting& last = sightings_.try_emplace(key, Sighting{upload.touched, stored, now()}).first->second;
+  if (upload.touched > last.touched || stored > last.stored) last = {upload.touched, stored, now(), true};
+  return last.is_news;
 }
 
 Status RoomFinder::find_in_reserve(const pb::Job& job, store::Ledger ledger) {

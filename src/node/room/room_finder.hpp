@@ -54,13 +54,15 @@ class RoomFinder {
     Instant seen_at;
   };
 
-  struct LastTouch {
-    control::Revision revision = 0;
+  // Of an upload that is in a claimant's way.
+  struct Sighting {
+    control::Revision touched = 0;
+    Bytes stored = 0;
     Instant seen_at;
-    bool is_news = false;  // it has followed another that this worker has seen
+    bool is_news = false;  // it has followed another
   };
 
-  bool may_be_abandoned(const OpenClaim& upload);
+  bool has_shown_life(const OpenClaim& upload, const std::string& claimant);
   void take_turn_to_measure(const std::string& id);
   store::Room measure(const pb::Claim& claim, const store::Ledger& ledger);
   Bytes room_of_pieces(const pb::Job& job, const pb::Claim& claim);
@@ -73,9 +75,9 @@ class RoomFinder {
   store::Store& store_;
   const Settings& settings_;
   const Seconds lapse_after_;
-  std::map<control::Revision, Instant> first_seen_;  // of the uploads' latest touches
-  std::map<std::string, Standstill> standstills_;    // by the waiting upload
-  std::map<std::string, LastTouch> last_touches_;    // by the upload that is in another's way
+  std::map<control::Revision, Instant> first_seen_;                    // of the uploads' latest touches
+  std::map<std::string, Standstill> standstills_;                      // by the waiting upload
+  std::map<std::pair<std::string, std::string>, Sighting> sightings_;  // by the claimant, and the upload
   std::set<std::string> turns_;  // the uploads whose turn to measure this worker has taken, and not used
 };
 
