@@ -22,6 +22,7 @@ enum class Feature : Index {
   awaiting_owners = 6,  // Job.awaits_owner
   idle_load_cases = 6,  // Claim.leaves_cache
   leaving_workers = 6,  // Standing.has_left
+  halved_passes = 6,    // Shared.half, which readers of an earlier release would ignore
 };
 constexpr Index format_of(Feature feature) { return Index(feature); }
 

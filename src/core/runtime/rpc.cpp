@@ -23,12 +23,15 @@ constexpr Index kMostHandlersOfAType = 4096;
 // A caller does not hear that a reply was lost with a connection that never opened. So it asks now and then.
 constexpr Seconds kRemindAfter{20};
 constexpr char kNotServed[] = "does not serve this request now";  // in every release
+constexpr char kReplyLost[] = "the reply may have been lost";
 
-enum class Kind : char { one_way = 1, request, reply, failure, reminder };
+enum class Kind : char { one_way = 1, request, reply, failure, reminder, withdrawal };
 
 // Of a request, by the upper half of its first byte. One that names no class is in the solves'.
 constexpr std::array kClassOfCode{TrafficClass::solve, TrafficClass::control, TrafficClass::upload,
                                   TrafficClass::upkeep};
+// This code is the solves' class too. The handler of such a request ends if the caller withdraws it.
+constexpr std::size_t kRevocable = kClassOfCode.size();
 
 Priority priority_of(TrafficClass traffic_class) {
   if (!yields(traffic_class))
@@ -45,9 +48,11 @@ struct Envelope {
   std::uint64_t subject = 0;  // the message's type, a failure's Code, or the seconds that a call has waited
   std::uint64_t call = 0;
   TrafficClass traffic_class = TrafficClass::solve;
+  bool is_revocable = false;
 
   std::string encode(std::size_t body_size) const {
-    const auto code = std::ranges::find(kClassOfCode, traffic_class) - kClassOfCode.begin();
+    const std::size_t code =
+        is_revocable ? kRevocable : std::ranges::find(kClassOfCode, traffic_class) - kClassOfCode.begin();
     std::string header(kSize + body_size, char(code << 4 | char(kind)));
     auto* bytes = reinterpret_cast<unsigned char*>(header.data());
     boost::endian::store_little_u64(bytes + 1, subject);
@@ -73,7 +78,8 @@ struct Envelope {
     const std::size_t code = bytes[0] >> 4;
     return Envelope{Kind(bytes[0] & 15), boost::endian::load_little_u64(bytes + 1),
                     boost::endian::load_little_u64(bytes + 9),
-                    code < kClassOfCode.size() ? kClassOfCode[code] : TrafficClass::solve};
+                    code < kClassOfCode.size() ? kClassOfCode[code] : TrafficClass::solve,
+                    code == kRevocable};
   }
 };
 
@@ -83,6 +89,10 @@ std::string_view body_of(const Packet& packet) {
 
 Packet failure_packet(std::uint64_t call, const Error& error) {
   return {Envelope{Kind::failure, std::uint64_t(error.code), call}.around(error.message)};
+}
+
+Error lost_connection(const Address& peer) {
+  return error(Code::unavailable, "lost the connection to {}", peer);
 }
 
 template <class Action>
@@ -124,6 +134,11 @@ bool is_not_served(const Error& error) {
   return error.code == Code::unavailable && error.message.ends_with(kNotServed);
 }
 
+bool is_broken_call(const Error& error, const Address& peer) {
+  return error.code == Code::unavailable &&
+         (error.message == lost_connection(peer).message || error.message == kReplyLost);
+}
+
 // Shared with registrations and waiting calls, so that they may outlive the Rpc.
 struct Rpc::State {
   struct Service {
@@ -151,6 +166,8 @@ struct Rpc::State {
   Subscribers<std::function<void(const Address&)>> loss_listeners = {};
   std::map<Address, Instant> lost_at = {};
   std::map<Address, Bytes> sent_to = {};
+  struct PendingReply;
+  std::map<std::pair<Address, std::uint64_t>, PendingReply*> revocable = {};  // by caller and call
 
   static Bytes size_of(const Packet& packet) { return std::ssize(packet.header) + packet.payload.size(); }
 
@@ -181,6 +198,10 @@ struct Rpc::State {
         return settle(envelope->call, Error{Code(envelope->subject), std::string(body_of(packet))});
       case Kind::reminder:
         return on_reminder(from, *envelope);
+      case Kind::withdrawal:
+        if (const auto found = revocable.find({from, envelope->call}); found != revocable.end())
+          found->second->withdraw();
+        return;
     }
     probe("rpc.dropped_malformed");
   }
@@ -193,14 +214,13 @@ struct Rpc::State {
     const auto lost = lost_at.find(from);
     if (lost == lost_at.end() || runtime.now() - lost->second > Seconds(envelope.subject)) return;
     probe("rpc.told_caller_of_loss");
-    send_by_size(from,
-                 failure_packet(envelope.call, error(Code::unavailable, "the reply may have been lost")));
+    send_by_size(from, failure_packet(envelope.call, {Code::unavailable, kReplyLost}));
   }
 
   void lose(const Address& peer) {
     lost_at[peer] = runtime.now();
     for (const auto& [id, call] : calls) {
-      if (call->to == peer) call->settle(error(Code::unavailable, "lost the connection to {}", peer));
+      if (call->to == peer) call->settle(lost_connection(peer));
     }
     loss_listeners.call(peer);
   }
@@ -212,7 +232,20 @@ struct Rpc::State {
     const std::uint64_t call;
     const TrafficClass traffic_class;
     bool paid = false;
+    Scope* handler = nullptr;  // of a revocable request, while it runs
 
+    void withdraw() {
+      probe("rpc.cancelled_a_withdrawn_request");
+      paid = true;
+      if (handler) handler->cancel();
+    }
+    void run_revocably(const std::function<void()>& serve) {
+      if (paid) return;
+      Scope own;
+      const std::shared_ptr<void> known(handler = &own, [this](void*) { handler = nullptr; });
+      own.spawn(serve);
+      own.join();
+    }
     void pay(Packet packet) {
       paid = true;
       state.send_by_size(caller, std::move(packet), traffic_class);
@@ -222,6 +255,7 @@ struct Rpc::State {
       if (state.network) refuse(error(Code::unavailable, "{} {}", state.network->address(), excuse));
     }
     ~PendingReply() {
+      state.revocable.erase({caller, call});
       if (!paid) refuse_as("stopped serving the request");
     }
   };
@@ -236,7 +270,7 @@ struct Rpc::State {
       probe("rpc.refused_overload");
       return pending_reply->refuse_as("is overloaded");
     }
-    service.handlers.spawn([&service, pending_reply, request = std::move(request)]() mutable {
+    std::function<void()> serve = [&service, pending_reply, request = std::move(request)]() mutable {
       const InClass of_caller(pending_reply->traffic_class);
       try {
         With<std::string> reply = service.server(body_of(request), std::move(request.payload));
@@ -248,7 +282,11 @@ struct Rpc::State {
         spdlog::error("a request's handler threw: {}", problem.what());
         pending_reply->refuse({Code::failed, problem.what()});
       }
-    });
+    };
+    if (!envelope.is_revocable) return service.handlers.spawn(std::move(serve));
+    revocable[{from, envelope.call}] = pending_reply.get();
+    service.handlers.spawn(
+        [pending_reply, serve = std::move(serve)] { pending_reply->run_revocably(std::ref(serve)); });
   }
 };
 
@@ -296,13 +334,18 @@ Rpc::Registration Rpc::on_loss(std::function<void(const Address& peer)> handler)
 }
 
 Result<Buffer> Rpc::exchange(const Address& to, TypeId type, const AnyMessage& request, Buffer payload,
-                             Seconds timeout, AnyMessage& reply) {
+                             Seconds timeout, Abandoned abandoned, AnyMessage& reply) {
   throw_if_cancelled();
   const std::uint64_t id = state_->next_call++;
   State::Call call{to};
   state_->calls.emplace(id, &call);
-  const Registration listed = when_dropped(state_, [state = state_.get(), id] { state->calls.erase(id); });
-  const Envelope envelope{Kind::request, type, id, traffic_class()};
+  const bool is_revocable = abandoned == Abandoned::is_cancelled && traffic_class() == TrafficClass::solve;
+  const Registration listed = when_dropped(state_, [state = state_.get(), id, is_revocable, &call] {
+    state->calls.erase(id);
+    if (is_revocable && !call.outcome)
+      state->send_by_size(call.to, {Envelope{Kind::withdrawal, 0, id}.encode(0)});
+  });
+  const Envelope envelope{Kind::request, type, id, traffic_class(), is_revocable};
   state_->send_by_size(to, {envelope.around(request), std::move(payload)}, envelope.traffic_class);
 
   const auto settled = [&] { return call.outcome.has_value(); };

@@ -23,6 +23,11 @@ With(Message) -> With<Message>;
 
 // Whether a call failed because the peer has no server for its type, as an earlier release may not.
 bool is_not_served(const Error& error);
+// Whether a call to `peer` failed on its way there or back, so that the same call may yet succeed.
+bool is_broken_call(const Error& error, const Address& peer);
+
+// What becomes of a call's handler if the caller stops waiting. An earlier release lets it run on.
+enum class Abandoned { runs_on, is_cancelled };
 
 // Calls and one-way messages between nodes, dispatched by the message's type.
 class Rpc {
@@ -46,7 +51,8 @@ class Rpc {
   // handler may or may not have run. It runs in the caller's TrafficClass. Small requests and replies are
   // urgent, and the others travel in that class.
   template <class Reply, class Request>
-  Result<With<Reply>> call(const Address& to, const Request& request, Seconds timeout, Buffer payload = {});
+  Result<With<Reply>> call(const Address& to, const Request& request, Seconds timeout, Buffer payload = {},
+                           Abandoned abandoned = Abandoned::runs_on);
 
   // The handler runs on the loop, outside any fiber. Messages may be lost. A type may have many listeners.
   template <class Message>
@@ -71,7 +77,7 @@ class Rpc {
   Registration add_server(TypeId type, Server server);
   Registration add_listener(TypeId type, Listener listener);
   Result<Buffer> exchange(const Address& to, TypeId type, const AnyMessage& request, Buffer payload,
-                          Seconds timeout, AnyMessage& reply);
+                          Seconds timeout, Abandoned abandoned, AnyMessage& reply);
   void send_one_way(const Address& to, TypeId type, const AnyMessage& message, Buffer payload,
                     Priority priority);
 
@@ -92,9 +98,11 @@ Rpc::Registration Rpc::serve(std::function<With<Reply>(const Request&, Buffer pa
 }
 
 template <class Reply, class Request>
-Result<With<Reply>> Rpc::call(const Address& to, const Request& request, Seconds timeout, Buffer payload) {
+Result<With<Reply>> Rpc::call(const Address& to, const Request& request, Seconds timeout, Buffer payload,
+                              Abandoned abandoned) {
   Reply reply;
-  Result<Buffer> outcome = exchange(to, message_kind<Request>(), request, std::move(payload), timeout, reply);
+  Result<Buffer> outcome =
+      exchange(to, message_kind<Request>(), request, std::move(payload), timeout, abandoned, reply);
   if (!outcome) return outcome.error();
   return With<Reply>{std::move(reply), std::move(outcome).value()};
 }

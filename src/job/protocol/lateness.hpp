@@ -29,10 +29,15 @@ class Lateness {
     open_ = open;
     for (const Rule& rule : rules_) {
       const Instant due = began_ + rule.factor * (now() - began_) + rule.margin;
-      if (open * rule.calls_per_open <= calls_) due_ = std::min(due, due_);
+      if (open * rule.calls_per_open <= calls_ && due < due_) due_ = due, hastened_->notify();
     }
   }
   void note_answer() { note_open(open_ - 1); }
+  void await_due() const {
+    hastened_->wait([this] { return due_ < Instant::max(); });
+    for (bool moved = true; moved && !is_due();)
+      moved = hastened_->wait_for(until_due(), [this, before = due_] { return due_ != before; });
+  }
   // That is never, while most calls are open.
   Seconds until_due() const { return due_ - now(); }
   bool is_due() const { return now() >= due_; }
@@ -43,6 +48,7 @@ class Lateness {
   const Rules rules_;
   const Instant began_ = now();
   Instant due_ = Instant::max();
+  std::shared_ptr<Signal> hastened_ = std::make_shared<Signal>();
 };
 
 }  // namespace farsolve::job

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <list>
 #include <memory>
 #include <set>
 #include <vector>
 
 #include "core/runtime/rpc.hpp"
+#include "job/protocol/hedge_budget.hpp"
 #include "job/protocol/lateness.hpp"
 #include "job/protocol/liveness.hpp"
 #include "job/protocol/wire.hpp"
@@ -22,6 +24,11 @@ inline constexpr Seconds kUntilDone{3600};
 inline constexpr Seconds kLeastPollInterval{0.25};
 inline Seconds poll_interval(Index worker_group) {
   return std::clamp(Seconds(worker_group / 200.0), kLeastPollInterval, Seconds(4));
+}
+
+// Whether a call failed by a fault of its worker or its link, so that another worker may yet answer it.
+inline bool is_fault_of_peer(const Error& error) {
+  return error.code == Code::unavailable || error.code == Code::fenced;
 }
 
 struct Patience {
@@ -54,33 +61,31 @@ class Peers {
   void count_wan_bytes(Bytes bytes) { wan_bytes_ += bytes; }
 
   template <class Reply, class Request>
-  Result<With<Reply>> call(WorkerId to, const Request& request, Buffer payload = {}) {
+  Result<With<Reply>> call(WorkerId to, const Request& request, Buffer payload = {},
+                           Abandoned abandoned = Abandoned::runs_on) {
     count(to, request, payload);
-    auto reply = rpc_->call<Reply>((*this)[to].address(), request, kUntilDone, std::move(payload));
+    auto reply = rpc_->call<Reply>((*this)[to].address(), request, kUntilDone, std::move(payload), abandoned);
     if (reply) count(to, reply->message, reply->payload);
     return reply;
   }
-
-  // For a request that may be served twice, so that a connection that breaks under it ends no epoch.
+  // The handler is cancelled if this is. So nobody else may depend on its going on.
   template <class Reply, class Request>
-  Result<With<Reply>> call_and_repeat(WorkerId to, const Request& request, const Buffer& payload = {}) {
-    for (Index tries = 1;; ++tries, sleep_for(kBetweenTries)) {
-      const Instant asked = now();
-      auto reply = call<Reply>(to, request, payload);
-      const bool broke = !reply && reply.error().code == Code::unavailable && now() - asked < kLongestBreak;
-      if (!broke || tries == kMostTries) return reply;
-    }
+  Result<With<Reply>> call_revocably(WorkerId to, const Request& request, Buffer payload = {}) {
+    return call<Reply>(to, request, std::move(payload), Abandoned::is_cancelled);
   }
 
   // Those that the epoch goes on without.
-  void set_lost(std::set<WorkerId> lost) { lost_ = std::move(lost), lost_changed_->notify(); }
+  void set_lost(std::set<WorkerId> lost);
+  // While the result lives. The handler must not wait.
+  [[nodiscard]] std::shared_ptr<void> on_loss(std::function<void()> handler);
   bool is_lost(WorkerId worker) const { return lost_.contains(worker); }
   // Those that are asked last, where others can give the same.
   void set_slow(std::set<WorkerId> slow) { slow_ = std::move(slow); }
   bool is_slow(WorkerId worker) const { return slow_.contains(worker); }
   void await_loss_among(const auto& workers) {
-    lost_changed_->wait(
-        [&] { return std::ranges::any_of(workers, [this](WorkerId one) { return is_lost(one); }); });
+    Signal changed;
+    const auto told = on_loss([&] { changed.notify(); });
+    changed.wait([&] { return std::ranges::any_of(workers, [this](WorkerId one) { return is_lost(one); }); });
   }
 
   template <class Reply, class Request>
@@ -92,12 +97,18 @@ class Peers {
     return reply;
   }
 
-  // Runs `body` for the candidates in turn, until one returns. A busy worker answers pings, so a queue causes
-  // no duplicate work until it is late, and nobody need know how long the work takes. Fails as the last does
-  // once all have failed or are lost, and at once with a conflict.
+  // These three are short forms of hedged_call(), for work that any of several workers can do, or only one.
   Result<Buffer> ask_any(std::span<const Candidate> candidates, const std::function<Buffer(WorkerId)>& body);
   Result<Buffer> ask_any(std::span<const WorkerId> workers, Patience patience,
                          const std::function<Buffer(WorkerId)>& body);
+  template <class Reply, class Request>
+  Result<With<Reply>> ask(WorkerId to, const Request& request, const Buffer& payload = {}) {
+    With<Reply> reply;
+    const auto body = [&](WorkerId) { return reply = call<Reply>(to, request, payload).value(), Buffer(); };
+    if (const auto asked = ask_any(std::array{to}, {kUntilDone}, body); !asked) return asked.error();
+    return reply;
+  }
+  HedgeBudget& hedge_budget() { return hedge_budget_; }
   // See Liveness.
   void probe(WorkerId worker, Seconds interval);
   void probe_silent(WorkerId worker);
@@ -114,9 +125,7 @@ class Peers {
   }
 
  private:
-  static constexpr Index kMostTries = 5;
-  static constexpr Seconds kBetweenTries{0.05};
-  static constexpr Seconds kLongestBreak{2};  // a slower failure is a dead link, which a new epoch must avoid
+  static constexpr Index kLeastHedges = 64;
 
   void count(WorkerId other, const google::protobuf::Message& message, const Buffer& payload) {
     if (!is_near(other)) wan_bytes_ += message.ByteSizeLong() + payload.size();
@@ -127,7 +136,9 @@ class Peers {
   WorkerId self_;
   Bytes wan_bytes_ = 0;
   std::set<WorkerId> lost_, slow_;
-  std::shared_ptr<Signal> lost_changed_ = std::make_shared<Signal>();
+  using Handlers = std::list<std::function<void()>>;
+  std::shared_ptr<Handlers> loss_handlers_ = std::make_shared<Handlers>();
+  HedgeBudget hedge_budget_{std::max(kLeastHedges, size())};
   std::shared_ptr<Liveness> liveness_ = std::make_shared<Liveness>(*rpc_);
 };
 

@@ -227,8 +227,7 @@ class BandSolverOf final : public BandSolver {
       request.set_epoch(epoch_);
       request.set_slab(number);
       request.set_tile(layout_.number({i % groups, step}));
-      const auto reply =
-          peers_.call_and_repeat<wire::Patch>(placement_.holders[request.tile()], request).value();
+      const auto reply = peers_.ask<wire::Patch>(placement_.holders[request.tile()], request).value();
       const auto& rows = reply.message.rows();
       validate(all_between(rows, slab.rows().first, slab.rows().end), "a patch is of its slab's rows");
       const auto permit = one_at_a_time.acquire();

@@ -44,7 +44,7 @@ void RowDealer::deliver(WorkerId holder, wire::PartRows rows, std::span<const Bu
   rows.set_columns_are_scaled(columns_are_scaled_);
   deliveries_.spawn(
       [this, holder, rows, permit, slice = pieces.size() == 1 ? pieces[0] : concatenate(pieces)] {
-        if (const auto reply = peers_.call_and_repeat<wire::Done>(holder, rows, slice); !reply)
+        if (const auto reply = peers_.ask<wire::Done>(holder, rows, slice); !reply)
           delivered_ = reply.error();
       });
 }
