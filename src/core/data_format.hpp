@@ -19,6 +19,7 @@ inline constexpr Index kPlainFormat = 4;
 enum class Feature : Index {
   coded_matrices = 5,
   fp64_low_rank = 5,    // an attempt of that kind in a job's record, and its factors
+  packed_sweeps = 6,    // between nodes: see SweepGroups.errors
   awaiting_owners = 6,  // Job.awaits_owner
   idle_load_cases = 6,  // Claim.leaves_cache
   leaving_workers = 6,  // Standing.has_left
