@@ -9,9 +9,8 @@
 namespace farsolve::matrix {
 namespace {
 
-// Of all matrices together. The latest stays, however large.
-constexpr Index kMostUnknowns = 1'500'000, kMostMatrices = 64;
-constexpr Bytes kMostBytes = 128 * kMiB;
+// About, for each column: of a cut and a shape, and of a strip's survey. For each of its rows and slabs.
+constexpr Bytes kBytesOfCut = 22, kBytesOfSurvey = 16, kBytesOfSlabRow = 32, kBytesOfStrip = kKiB;
 // A survey is a hundred short tasks in a row, and a whole job may wait for it.
 constexpr Lane kLane = Lane::step;
 
@@ -23,21 +22,22 @@ void SlabSurvey::add(codec::ConstTile tile) {
 }
 
 auto StripSurveys::find(const std::string& bucket) -> std::shared_ptr<Matrix> {
-  const auto found = std::ranges::find(matrices_, bucket, [](const auto& one) { return one->shape.bucket; });
-  if (found == matrices_.end()) return nullptr;
-  matrices_.splice(matrices_.begin(), matrices_, found);
-  return matrices_.front();
+  return matrices_.find<Matrix>(bucket);
 }
 
 auto StripSurveys::find_or_begin(const Shape& shape) -> std::shared_ptr<Matrix> {
   if (auto known = find(shape.bucket); known && known->shape == shape) return known;
-  Index unknowns = shape.n, count = 1;
-  Bytes bytes = 0;
-  matrices_.remove_if([&](const auto& other) {
-    return other->shape.bucket == shape.bucket || (unknowns += other->shape.n) > kMostUnknowns ||
-           ++count > kMostMatrices || (bytes += other->bytes) > kMostBytes;
-  });
-  return matrices_.emplace_front(new Matrix{shape});
+  return matrices_.add(ledger_, shape.bucket, std::shared_ptr<Matrix>(new Matrix{shape}),
+                       kBytesOfCut * shape.n);
+}
+
+auto StripSurveys::room_for(Matrix& matrix, Index strip) -> Strip* {
+  const Shape& shape = matrix.shape;
+  const Bytes size = kBytesOfStrip + kBytesOfSurvey * shape.n +
+                     kBytesOfSlabRow * shape.rows_in(strip) * (matrix.cut ? matrix.cut->bands() : 1);
+  if (matrix.strips.contains(strip) || matrices_.grow(shape.bucket, &matrix, size))
+    return &matrix.strips[strip];
+  return probe("survey.lacked_room"), nullptr;
 }
 
 void StripSurveys::watch(store::Store& store, const std::string& bucket,
@@ -55,9 +55,9 @@ void StripSurveys::note(const store::BlockId& block, SlabSurvey slab) {
   require(slab.magnitudes_.has_value(), "a slab has tiles");
   const auto matrix = find(block.bucket);
   if (!matrix || !matrix->cut) return;
-  Strip& strip = matrix->strips[matrix->cut->strip_of(block.index)];
-  if (!strip.survey && std::ssize(strip.slabs) < matrix->cut->bands())
-    strip.slabs.emplace(store::content_of(block.digest), std::move(slab));
+  Strip* const strip = room_for(*matrix, matrix->cut->strip_of(block.index));
+  if (strip && !strip->survey && std::ssize(strip->slabs) < matrix->cut->bands())
+    strip->slabs.emplace(store::content_of(block.digest), std::move(slab));
 }
 
 // Of two versions of a slab it takes either, and the content shows whether the matrix has that one.
@@ -71,22 +71,23 @@ void StripSurveys::on_slab(store::Store& store, const store::BlockId& block) {
     if (!here) return;
     slabs[band] = {here->index, here->digest};
   }
-  surveying_->spawn([this, &store, matrix, part = part_of(strip, slabs)] {
+  Strip* const kept = room_for(*matrix, strip);
+  if (!kept) return;
+  surveying_->spawn([this, &store, matrix, kept, part = part_of(strip, slabs)] {
     const InClass in_class(TrafficClass::upload);
     std::ignore = capture([&] {
       if (is_strip(part.digest))
-        make_on_arrival(*matrix, {coded_source(store, matrix->shape, matrix->cut, 0), {}, 1}, part);
+        make_on_arrival(*kept, {coded_source(store, matrix->shape, matrix->cut, 0), {}, 1}, part);
     });
   });
 }
 
 // It yields to all else, and on a busy worker can take a minute. So a solve never waits for it, but takes
 // over.
-void StripSurveys::make_on_arrival(Matrix& matrix, const Rows& rows, const Part& part) {
-  Strip& strip = matrix.strips[part.index];
+void StripSurveys::make_on_arrival(Strip& strip, const Rows& rows, const Part& part) {
   const auto make_in_turn = [&] {
-    const auto turn = strip.turn_on_arrival.acquire();
-    make(matrix, rows, part);
+    const auto turn = strip.turn_on_arrival.acquire(), place = on_arrival_.acquire();
+    make(strip, rows, part);
   };
   race({[&] { strip.wanted.wait([&] { return strip.is_wanted; }); }, make_in_turn}).value();
 }
@@ -101,17 +102,20 @@ std::shared_ptr<const StripSurvey> StripSurveys::known(const Shape& shape, const
 std::shared_ptr<const StripSurvey> StripSurveys::of(const Rows& rows, const Part& part) {
   require(rows.source().cut() != nullptr, "a strip is surveyed as it was sent");
   const auto matrix = find_or_begin(rows.shape());
-  Strip& strip = matrix->strips[part.index];
+  Strip passing;
+  Strip* const kept = room_for(*matrix, part.index);
+  Strip& strip = kept ? *kept : passing;
   strip.is_wanted = true, strip.wanted.notify();
   const auto turn = strip.turn.acquire();
-  probe(make(*matrix, rows, part) ? "survey.decoded_strip" : "survey.spared_decoding");
-  return strip.survey;
+  const auto earlier = strip.survey, survey = make(strip, rows, part);
+  probe(survey != earlier ? "survey.decoded_strip" : "survey.spared_decoding");
+  return survey;
 }
 
-bool StripSurveys::make(Matrix& matrix, const Rows& rows, const Part& part) {
-  Strip& strip = matrix.strips[part.index];
-  if (strip.survey && strip.survey->content == content_of(part)) return false;
-  const Index height = matrix.shape.rows_in(part.index);
+std::shared_ptr<const StripSurvey> StripSurveys::make(Strip& strip, const Rows& rows, const Part& part) {
+  if (strip.survey && strip.survey->content == content_of(part)) return strip.survey;
+  const Shape& shape = rows.shape();
+  const Index height = shape.rows_in(part.index);
   StripSurvey made{content_of(part), numeric::RowMagnitudes(height)};
   for (Index band = 0; const Part& slab : blocks_of(part)) {
     SlabSurvey measured;
@@ -128,19 +132,18 @@ bool StripSurveys::make(Matrix& matrix, const Rows& rows, const Part& part) {
     }
     made.magnitudes.add(measured.magnitudes_.value()), ++band;
   }
-  numeric::Equilibrations scales(matrix.shape.n);
+  numeric::Equilibrations scales(shape.n);
   const auto bound = [&](const Tile& tile, std::span<const int> exponents) {
     if (tile.first_col == 0)
       made.envelope = numeric::low_rank::Envelope({exponents.begin(), exponents.end()});
-    matrix.shape.dtype == pb::FLOAT64 ? made.envelope.add(entries_of<double>(tile))
-                                      : made.envelope.add(entries_of<numeric::Complex>(tile));
+    shape.dtype == pb::FLOAT64 ? made.envelope.add(entries_of<double>(tile))
+                               : made.envelope.add(entries_of<numeric::Complex>(tile));
   };
   Equilibrator(rows, scales).add(part, {.magnitudes = &made.magnitudes, .visit = bound, .lane = kLane});
-  offload(kLane, [&] { made.scales = scales.encode(0, matrix.shape.n); });
-  matrix.bytes += made.scales.size() + made.envelope.bytes();
+  offload(kLane, [&] { made.scales = scales.encode(0, shape.n); });
   strip.survey = std::make_shared<const StripSurvey>(std::move(made));
   strip.slabs.clear();
-  return true;
+  return strip.survey;
 }
 
 }  // namespace farsolve::matrix

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <list>
 #include <map>
 
+#include "core/runtime/kept_items.hpp"
 #include "matrix/rows.hpp"
 #include "matrix/sources/part_blocks.hpp"
 #include "numeric/low_rank/ordering/envelope.hpp"
@@ -31,10 +31,13 @@ class SlabSurvey {
 };
 
 // A worker surveys each strip of an upload as soon as its disk has all the slabs, however they came. So a
-// strip's home and its twin can both answer for it. It is only a cache, in memory.
+// strip's home and its twin can both answer for it. It is only a cache, in memory: what finds no room
+// is made when a solve asks for it.
 class StripSurveys {
  public:
-  // From now on, for the latest few buckets. The store must outlive this, and be the same in every call. This
+  explicit StripSurveys(MemoryLedger* ledger = nullptr) : ledger_(ledger) {}
+
+  // From now on. The store must outlive this, and be the same in every call. This
   // and note() never wait.
   void watch(store::Store& store, const std::string& bucket, std::shared_ptr<const codec::Cut> cut);
   // A row's scale is known only with the last of its slabs, so a survey takes two decodings. This spares the
@@ -46,6 +49,8 @@ class StripSurveys {
   std::shared_ptr<const StripSurvey> of(const Rows& rows, const Part& strip);
 
  private:
+  static constexpr Index kAtOnceOnArrival = 8;
+
   struct Strip {
     std::shared_ptr<const StripSurvey> survey;
     std::map<Digest, SlabSurvey> slabs;  // by their contents, until it is made
@@ -57,17 +62,19 @@ class StripSurveys {
     Shape shape;
     std::shared_ptr<const codec::Cut> cut = {};  // if it is watched
     std::map<Index, Strip> strips = {};
-    Bytes bytes = 0;
   };
 
   std::shared_ptr<Matrix> find(const std::string& bucket);
   std::shared_ptr<Matrix> find_or_begin(const Shape& shape);
   void on_slab(store::Store& store, const store::BlockId& block);
-  void make_on_arrival(Matrix& matrix, const Rows& rows, const Part& strip);
-  // Returns whether it had to be made.
-  bool make(Matrix& matrix, const Rows& rows, const Part& strip);
+  void make_on_arrival(Strip& strip, const Rows& rows, const Part& part);
+  // Null if there is no room to keep its survey.
+  Strip* room_for(Matrix& matrix, Index strip);
+  static std::shared_ptr<const StripSurvey> make(Strip& strip, const Rows& rows, const Part& part);
 
-  std::list<std::shared_ptr<Matrix>> matrices_;  // the latest first
+  MemoryLedger* const ledger_;
+  KeptItems matrices_;  // by bucket
+  Semaphore on_arrival_{kAtOnceOnArrival};
   std::optional<Scope> surveying_;
   std::shared_ptr<void> listening_;
 };

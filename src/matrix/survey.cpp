@@ -7,34 +7,17 @@
 namespace farsolve::matrix {
 namespace {
 
-// Of all surveys together, at 32 bytes each. The latest stays, however large.
-constexpr Index kMostColumns = 1'500'000;
-constexpr std::size_t kMostSurveys = 64;
+constexpr Bytes kBytesPerColumn = 32;
 
 }  // namespace
 
-std::shared_ptr<Surveys::Survey> Surveys::find(const std::string& bucket) {
-  const auto found =
-      std::ranges::find_if(surveys_, [&](const auto& survey) { return survey->shape.bucket == bucket; });
-  if (found == surveys_.end()) return nullptr;
-  surveys_.splice(surveys_.begin(), surveys_, found);
-  return surveys_.front();
-}
-
-std::shared_ptr<Surveys::Survey> Surveys::begin(const Shape& shape) {
-  Index columns = shape.n;
-  std::size_t count = 1;
-  surveys_.remove_if([&](const auto& other) {
-    return other->shape.bucket == shape.bucket || (columns += other->shape.n) > kMostColumns ||
-           ++count > kMostSurveys;
-  });
-  return surveys_.emplace_front(new Survey{shape, numeric::Equilibrations(shape.n)});
-}
-
 void Surveys::note(const Shape& shape, Index part, const Digest& digest, const Buffer& rows) {
   require(rows.size() == shape.rows_in(part) * shape.row_size(), "a part has all its rows");
-  std::shared_ptr<Survey> survey = find(shape.bucket);
-  if (!survey || survey->shape != shape) survey = begin(shape);
+  std::shared_ptr<Survey> survey = surveys_.find<Survey>(shape.bucket);
+  if (!survey || survey->shape != shape) {
+    survey.reset(new Survey{shape, numeric::Equilibrations(shape.n)});
+    surveys_.add(ledger_, shape.bucket, survey, kBytesPerColumn * shape.n);
+  }
   const auto turn = survey->turn.acquire();
   if (survey->parts.contains(part)) return;
   const Shield so_that_the_part_is_listed;
@@ -48,12 +31,12 @@ void Surveys::note(const Shape& shape, Index part, const Digest& digest, const B
 }
 
 numeric::Equilibrations Surveys::equilibrate_strips(const Rows& rows) {
-  std::map<Index, Buffer> scales;
-  rows.for_each_part(
-      [&](const Part& strip) { scales.emplace(strip.index, strips_.of(rows, strip)->scales); });
   numeric::Equilibrations all(rows.shape().n);
-  offload(Lane::step, [&] {
-    for (const auto& [strip, one] : scales) all.add(numeric::Equilibrations::decode(rows.shape().n, one));
+  Semaphore adding(1);
+  rows.for_each_part([&](const Part& strip) {
+    const Buffer scales = strips_.of(rows, strip)->scales;
+    const auto turn = adding.acquire();
+    offload(Lane::step, [&] { all.add(numeric::Equilibrations::decode(rows.shape().n, scales)); });
   });
   return all;
 }
@@ -63,7 +46,7 @@ numeric::Equilibrations Surveys::equilibrate(const Rows& rows, const std::map<In
   const Shape& shape = rows.shape();
   std::optional<numeric::Equilibrations> found;
   std::map<Index, Digest> noted;
-  if (const auto survey = find(shape.bucket); survey && survey->shape == shape) {
+  if (const auto survey = surveys_.find<Survey>(shape.bucket); survey && survey->shape == shape) {
     const auto turn = survey->turn.acquire();
     // Rows can be taken out of the columns' sums, but not out of their maxima. So they must be the matrix's.
     const auto is_true = [&](const auto& part) {

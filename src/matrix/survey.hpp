@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <map>
 
 #include "matrix/rows.hpp"
@@ -13,6 +12,8 @@ namespace farsolve::matrix {
 // only a cache, in memory. Calls wait in a fiber, and throw Failure.
 class Surveys {
  public:
+  explicit Surveys(MemoryLedger* ledger = nullptr) : ledger_(ledger), strips_(ledger) {}
+
   // A raw part that has come to its home.
   void note(const Shape& shape, Index part, const Digest& digest, const Buffer& rows);
   StripSurveys& strips() { return strips_; }
@@ -29,10 +30,9 @@ class Surveys {
   };
 
   numeric::Equilibrations equilibrate_strips(const Rows& rows);
-  std::shared_ptr<Survey> find(const std::string& bucket);
-  std::shared_ptr<Survey> begin(const Shape& shape);
 
-  std::list<std::shared_ptr<Survey>> surveys_;  // the latest first
+  MemoryLedger* const ledger_;
+  KeptItems surveys_;  // by bucket
   StripSurveys strips_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <numeric>
 #include <set>
 
@@ -14,6 +15,10 @@ namespace {
 constexpr Bytes kWithoutLimit = Bytes(1) << 60;
 // For the code, the sockets, and what messages and kernels take between two audits.
 constexpr Bytes kLeastReserve = 40 * kMiB, kMostReserve = 512 * kMiB, kMemoryPerReserve = 10;
+// However little the process is seen to take, this part stays uncharged.
+constexpr Bytes kMemoryPerMargin = 4;
+// Work that holds less than this part is not why the process is large, so refusing it would not help.
+constexpr Bytes kMemoryPerBlameless = 8;
 // Beyond this part of the memory, what saves a job a little time takes only room that is free.
 constexpr Bytes kMemoryPerHandy = 3;
 // A cache that was in use may be free by then.
@@ -41,17 +46,20 @@ struct MemoryLedger::State {
     return std::min(memory / 2, std::clamp(memory / kMemoryPerReserve, kLeastReserve, kMostReserve));
   }
 
-  // With nothing giving way. It may be negative.
+  Bytes capacity() const { return memory - std::max(reserve(), memory / kMemoryPerMargin); }
+
+  // With nothing giving way. These two may be negative.
   Bytes free_for(Worth worth) const {
-    return memory - reserve() - unlisted - all_held() - (worth < Worth::dear ? awaited : 0);
+    const Bytes free = std::min(capacity(), memory - reserve() - unlisted) - all_held();
+    if (worth < Worth::dear) return free - awaited;
+    return std::max(free, memory / kMemoryPerBlameless - (all_held() - held_below(Worth::dear)));
   }
 
   Bytes room_for(Worth worth) {
-    if (worth < Worth::needed && !queue.empty()) return 0;
-    Bytes room = free_for(worth) + held_below(worth);
-    if (worth == Worth::handy)
-      room = std::max(free_for(worth), std::min(room, memory / kMemoryPerHandy - held_at(worth)));
-    return std::max<Bytes>(0, room);
+    if (worth < Worth::dear && !queue.empty()) return 0;
+    const Bytes room = free_for(worth) + held_below(worth);
+    if (worth != Worth::handy) return room;
+    return std::max(free_for(worth), std::min(room, memory / kMemoryPerHandy - held_at(worth)));
   }
 
   void change(Line& line, const auto& how) {
@@ -65,18 +73,18 @@ struct MemoryLedger::State {
 
   // Until `size` is free for `whom`, or none that is worth less than `below` has more to give.
   void clear(Bytes size, Worth whom, Worth below) {
-    std::set<Index> asked_in_vain;
-    while (free_for(whom) < size) {
-      const Line* next = nullptr;
-      for (const Line* line : lines) {
-        if (line->worth >= below || line->held == 0 || asked_in_vain.contains(line->used)) continue;
-        if (!next || std::pair(line->worth, line->used) < std::pair(next->worth, next->used)) next = line;
+    if (free_for(whom) >= size || held_below(below) == 0) return;
+    std::map<std::pair<Worth, Index>, Line*> turns;
+    for (Line* line : lines) {
+      if (line->worth < below && line->held > 0) turns.emplace(std::pair(line->worth, line->used), line);
+    }
+    for (const auto& [turn, line] : turns) {
+      while (free_for(whom) < size && lines.contains(line) && line->worth < below && line->held > 0) {
+        const Bytes before = held_below(below);
+        if (const auto give_way = line->give_way) give_way();
+        if (held_below(below) >= before) break;
+        probe("memory.cache_gave_way");
       }
-      if (!next) return;
-      const Bytes before = held_below(below);
-      const Index name = next->used;
-      if (const auto give_way = next->give_way) give_way();
-      held_below(below) < before ? probe("memory.cache_gave_way") : void(asked_in_vain.insert(name));
     }
   }
 
@@ -86,20 +94,31 @@ struct MemoryLedger::State {
     clear(size, worth, worth);
   }
 
-  void measure(bool thorough) { unlisted = gauge ? std::max<Bytes>(0, gauge(thorough) - all_held()) : 0; }
+  // Between audits only a thorough reading lowers it, since a charge comes before its pages.
+  void measure(bool thorough) {
+    if (gauge) unlisted = std::max(thorough ? 0 : unlisted, gauge(thorough) - all_held());
+  }
+
+  // Pages that only wait to be used again must not cost a cache, or a job its room.
+  void look_before(Bytes size) {
+    measure(false);
+    const Worth least = held_below(Worth::dear) > 0 ? Worth::idle : Worth::needed;
+    if (free_for(least) < size && memory - reserve() - unlisted < capacity()) measure(true);
+  }
 
   bool take(Line& line, Bytes size) {
-    if (size > 0 && size > room_for(line.worth)) return false;
-    if (size > 0) make_room(size, line.worth);
-    if (size > 0 && size > free_for(line.worth)) return false;
+    if (line.worth >= Worth::dear) look_before(size);
+    if (size > room_for(line.worth)) return false;
+    make_room(size, line.worth);
+    if (size > free_for(line.worth)) return false;
     change(line, [&] { line.held += size, line.used = ++clock; });
     return true;
   }
 
-  bool await(double since_s, Seconds patience, const std::function<bool()>& attempt) {
-    if ((queue.empty() || since_s < queue.begin()->first) && attempt()) return true;
+  bool await(double due, Seconds patience, const std::function<bool()>& attempt) {
+    if ((queue.empty() || due < queue.begin()->first) && attempt()) return true;
     probe("memory.waited_for_room");
-    const Place place{since_s, ++clock};
+    const Place place{due, ++clock};
     queue.insert(place);
     const std::shared_ptr<void> leave(nullptr,
                                       [&](void*) { queue.erase(place), ++changes, changed.notify(); });
@@ -128,14 +147,14 @@ void MemoryLedger::set_memory(Bytes memory) { state_->memory = memory; }
 void MemoryLedger::set_gauge(Gauge gauge) { state_->gauge = std::move(gauge), state_->unlisted = 0; }
 
 // One permit at a time may draw on the reserve, so that a full worker still gets on.
-auto MemoryLedger::acquire(Bytes size, double since_s, Seconds patience) -> Permit {
+auto MemoryLedger::acquire(Bytes size, double due, Seconds patience) -> Permit {
   const auto account = std::make_shared<MemoryAccount>(this, Worth::needed);
   const auto attempt = [&] {
     if (account->take(size)) return true;
     if (state_->permits > 0 || size > state_->reserve() / 2) return false;
     return account->set_held(size), true;
   };
-  if (!state_->await(since_s, patience, attempt)) throw Failure(shortage(size));
+  if (!state_->await(due, patience, attempt)) throw Failure(shortage(size));
   ++state_->permits;
   return {nullptr, [account, state = state_](void*) { --state->permits, account->set_held(0); }};
 }
@@ -153,19 +172,18 @@ Error MemoryLedger::shortage(Bytes size) const {
                double(size) / 1e6, double(room(Worth::needed)) / 1e6);
 }
 
-// Pages that are only waiting to be used again must not cost a cache.
 void MemoryLedger::audit() {
-  state_->measure(false);
-  const bool has_lesser_caches = state_->held_below(Worth::dear) > 0;
-  if (state_->free_for(has_lesser_caches ? Worth::idle : Worth::needed) >= 0) return;
-  state_->measure(true);
+  state_->unlisted = 0;
+  state_->look_before(0);
   state_->make_room(0, Worth::needed);
 }
 
 Bytes MemoryLedger::memory() const { return state_->memory; }
+Bytes MemoryLedger::capacity() const { return state_->capacity(); }
+Bytes MemoryLedger::planned() const { return state_->all_held() + state_->awaited; }
 Bytes MemoryLedger::held(Worth worth) const { return state_->held_at(worth); }
 Bytes MemoryLedger::unlisted() const { return state_->unlisted; }
-Bytes MemoryLedger::room(Worth worth) const { return state_->room_for(worth); }
+Bytes MemoryLedger::room(Worth worth) const { return std::max<Bytes>(0, state_->room_for(worth)); }
 
 MemoryAccount::MemoryAccount(MemoryLedger* ledger, Worth worth, std::function<void()> give_way)
     : ledger_(ledger ? ledger->state_ : MemoryLedger().state_), line_(new Line{worth, std::move(give_way)}) {
@@ -179,11 +197,11 @@ MemoryAccount::~MemoryAccount() {
 }
 
 Bytes MemoryAccount::held() const { return line_->held; }
-Bytes MemoryAccount::room() const { return ledger_->room_for(line_->worth); }
+Bytes MemoryAccount::room() const { return std::max<Bytes>(0, ledger_->room_for(line_->worth)); }
 bool MemoryAccount::take(Bytes size) { return ledger_->take(*line_, size); }
 
-bool MemoryAccount::take(Bytes size, double since_s, Seconds patience) {
-  return ledger_->await(since_s, patience, [&] { return take(size); });
+bool MemoryAccount::take(Bytes size, double due, Seconds patience) {
+  return ledger_->await(due, patience, [&] { return take(size); });
 }
 
 void MemoryAccount::give_back(Bytes size) { set_held(line_->held - size); }

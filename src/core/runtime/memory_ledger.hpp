@@ -31,10 +31,10 @@ class MemoryLedger {
   // For a worker that has a process to itself. What no account explains is then charged too, at each audit.
   void set_gauge(Gauge gauge);
 
-  // For a needed buffer that lives as long as the result. It waits in a fiber, behind those of older jobs
-  // (`since_s` is the cluster's time at which its job came). If there is still no room after `patience`, it
-  // throws the Failure of shortage(). So holders that wait for each other do not hang.
-  [[nodiscard]] Permit acquire(Bytes size, double since_s, Seconds patience);
+  // For a needed buffer that lives as long as the result. It waits in a fiber, behind those of jobs that are
+  // `due` sooner. If there is still no room after `patience`, it throws the Failure of shortage(). So holders
+  // that wait for each other do not hang.
+  [[nodiscard]] Permit acquire(Bytes size, double due, Seconds patience);
   // For one that exists already, or that its own pool has bounded. Never waits, and never fails.
   [[nodiscard]] Permit note(Bytes size);
   Error shortage(Bytes wanted) const;
@@ -43,7 +43,9 @@ class MemoryLedger {
   void audit();
 
   Bytes memory() const;
+  Bytes capacity() const;  // the most that all accounts can take together
   Bytes held(Worth worth) const;
+  Bytes planned() const;   // all that is held or expected
   Bytes unlisted() const;  // at the latest audit
   // What one more account of that worth could take now.
   Bytes room(Worth worth) const;
@@ -68,7 +70,7 @@ class MemoryAccount {
   // All or nothing. Those that are worth less give way, the least recently used first.
   [[nodiscard]] bool take(Bytes size);
   // The same, but it waits like MemoryLedger::acquire().
-  [[nodiscard]] bool take(Bytes size, double since_s, Seconds patience);
+  [[nodiscard]] bool take(Bytes size, double due, Seconds patience);
   void give_back(Bytes size);
   // For what exists already. It cannot be refused.
   void set_held(Bytes size);

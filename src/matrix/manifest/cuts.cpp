@@ -1,17 +1,14 @@
 #include "matrix/manifest/cuts.hpp"
 
-#include <list>
-
 #include "core/runtime/fiber.hpp"
+#include "core/runtime/kept_items.hpp"
 #include "core/validation.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 
 namespace farsolve::matrix {
 namespace {
 
-// A cut takes 22 bytes for each unknown.
-constexpr Index kRememberedUnknowns = 1'500'000;
-constexpr Index kMostRemembered = 64;
+constexpr Bytes kBytesPerUnknown = 22;
 
 struct Remembered {
   Digest sha256;
@@ -20,35 +17,32 @@ struct Remembered {
   std::map<std::string, std::weak_ptr<Semaphore>> readings = {};  // by bucket, since one may have lost it
 };
 
-class Cuts {
- public:
-  std::shared_ptr<Remembered> find(const Digest& sha256) {
-    const auto found = std::ranges::find_if(cuts_, [&](const auto& one) { return one->sha256 == sha256; });
-    if (found != cuts_.end()) return cuts_.splice(cuts_.begin(), cuts_, found), cuts_.front();
-    Index unknowns = 0, count = 0;
-    std::erase_if(cuts_, [&](const auto& one) {
-      unknowns += one->cut ? one->cut->n() : 0;
-      return ++count >= kMostRemembered || (count > 1 && unknowns > kRememberedUnknowns);
-    });
-    return cuts_.emplace_front(std::make_shared<Remembered>(Remembered{sha256}));
-  }
+struct Cuts : KeptItems {};
 
- private:
-  std::list<std::shared_ptr<Remembered>> cuts_;  // the latest first
-};
+std::shared_ptr<Remembered> remembered(store::Store& store, const Digest& sha256, Index n) {
+  Cuts& cuts = store.companion<Cuts>();
+  if (const auto known = cuts.find<Remembered>(sha256)) return known;
+  return cuts.add(&store.companion<MemoryLedger>(), sha256, std::make_shared<Remembered>(Remembered{sha256}),
+                  kBytesPerUnknown * n);
+}
+
+// Whoever holds the result pins it.
+std::shared_ptr<const codec::Cut> cut_in(const std::shared_ptr<const Remembered>& entry) {
+  return {entry, entry->cut.get()};
+}
 
 void decode_into(Remembered& entry, const Buffer& bytes, Index n, Dtype dtype) {
   std::shared_ptr<const codec::Cut> cut;
   offload(Lane::io, [&] {
     cut = std::make_shared<const codec::Cut>(codec::Cut::decode(bytes.view(), n, dtype).value());
   });
-  entry.bytes = Buffer::copy_of(bytes.view()), entry.cut = std::move(cut);
+  if (!entry.cut) entry.bytes = Buffer::copy_of(bytes.view()), entry.cut = std::move(cut);
 }
 
 std::shared_ptr<const Remembered> read(store::Store& store, const std::string& bucket,
                                        const pb::Coding& coding, Index n, Dtype dtype) {
   const store::BlockId block = cut_block(bucket, coding);
-  const auto entry = store.companion<Cuts>().find(block.digest);
+  const auto entry = remembered(store, block.digest, n);
   if (!entry->cut) {
     std::shared_ptr<Semaphore> reading = entry->readings[bucket].lock();
     if (!reading) entry->readings[bucket] = reading = std::make_shared<Semaphore>(1);
@@ -70,7 +64,7 @@ store::BlockId cut_block(const std::string& bucket, const pb::Coding& coding) {
 
 std::shared_ptr<const codec::Cut> read_cut(store::Store& store, const std::string& bucket,
                                            const pb::Coding& coding, Index n, Dtype dtype) {
-  return read(store, bucket, coding, n, dtype)->cut;
+  return cut_in(read(store, bucket, coding, n, dtype));
 }
 
 Buffer read_cut_bytes(store::Store& store, const std::string& bucket, const pb::Coding& coding, Index n,
@@ -82,9 +76,9 @@ LearnedCut learn_cut(store::Store& store, const Buffer& bytes, Index n, Dtype dt
   Remembered fresh;
   offload(Lane::io, [&] { fresh.sha256 = sha256(bytes.view()); });
   decode_into(fresh, bytes, n, dtype);
-  const auto entry = store.companion<Cuts>().find(fresh.sha256);
+  const auto entry = remembered(store, fresh.sha256, n);
   if (!entry->cut) entry->bytes = fresh.bytes, entry->cut = fresh.cut;
-  LearnedCut learned{{}, entry->cut};
+  LearnedCut learned{{}, cut_in(entry)};
   learned.coding.set_cut_sha256(fresh.sha256);
   learned.coding.set_cut_size(bytes.size());
   learned.coding.set_strips(fresh.cut->strips());

@@ -1,41 +1,31 @@
 #include "matrix/sources/coded.hpp"
 
-#include <list>
 #include <map>
 #include <mutex>
 
 #include "core/probe.hpp"
-#include "core/runtime/memory_ledger.hpp"
+#include "core/runtime/kept_items.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 #include "matrix/sources/slab_source.hpp"
 
 namespace farsolve::matrix {
 namespace {
 
-// The weights of a Sum take a SHA-256 and 32 bytes for each unknown, so a worker keeps the latest few.
-class KnownWeights {
- public:
-  struct Weights {
-    std::tuple<std::string, Index, Dtype> of;
-    std::once_flag is_made = {};
-    std::optional<codec::Identity> identity = {};
-  };
-
-  std::shared_ptr<Weights> find(const codec::Cut& cut) {
-    constexpr Index kMostUnknowns = 500'000, kMostKept = 32;
-    const std::tuple of(cut.key(), cut.n(), cut.dtype());
-    const auto found = std::ranges::find_if(all_, [&](const auto& one) { return one->of == of; });
-    if (found != all_.end()) return all_.splice(all_.begin(), all_, found), all_.front();
-    Index unknowns = cut.n(), count = 1;
-    all_.remove_if([&](const auto& one) {
-      return (unknowns += std::get<1>(one->of)) > kMostUnknowns || ++count > kMostKept;
-    });
-    return all_.emplace_front(new Weights{of});
-  }
-
- private:
-  std::list<std::shared_ptr<Weights>> all_;  // the latest first
+// The weights of a Sum take a SHA-256 for each unknown, so a worker keeps them.
+struct KnownWeights : KeptItems {};
+struct Weights {
+  std::once_flag is_made = {};
+  std::optional<codec::Identity> identity = {};
 };
+
+std::shared_ptr<Weights> weights_of(store::Store& store, const codec::Cut& cut) {
+  constexpr Bytes kBytesPerUnknown = 32;
+  KnownWeights& known = store.companion<KnownWeights>();
+  const std::string key = fmt::format("{} {} {}", cut.n(), int(cut.dtype()), cut.key());
+  if (const auto weights = known.find<Weights>(key)) return weights;
+  return known.add(&store.companion<MemoryLedger>(), key, std::make_shared<Weights>(),
+                   kBytesPerUnknown * cut.n());
+}
 
 class CodedSource final : public SlabSource {
  public:
@@ -43,7 +33,7 @@ class CodedSource final : public SlabSource {
               FindHolders find_holders)
       : SlabSource(std::move(shape), std::move(cut)),
         store_(store),
-        weights_(store.companion<KnownWeights>().find(*this->cut())),
+        weights_(weights_of(store, *this->cut())),
         most_kept_(room),
         room_(&store.companion<MemoryLedger>(), Worth::handy, [this] { kept_.clear(), room_.set_held(0); }),
         find_holders_(std::move(find_holders)) {}
@@ -113,7 +103,7 @@ class CodedSource final : public SlabSource {
   }
 
   store::Store& store_;
-  const std::shared_ptr<KnownWeights::Weights> weights_;
+  const std::shared_ptr<Weights> weights_;
   const Bytes most_kept_;
   mutable MemoryAccount room_;
   const FindHolders find_holders_;

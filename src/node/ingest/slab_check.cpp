@@ -12,9 +12,8 @@
 namespace farsolve::node {
 namespace {
 
-// With its cut, each takes some 50 bytes.
-constexpr Index kRememberedUnknowns = 1'000'000;
-constexpr Index kMostRemembered = 32;
+// Of an unknown's weights and its place in the cut, and of a slab's digest.
+constexpr Bytes kBytesPerUnknown = 54, kBytesPerDigest = 256;
 // Of each cut. A worker of a few gets a large share of a large matrix's.
 constexpr std::size_t kMostDigests = 16'384;
 constexpr Index kSlabsAtOnce = 4;
@@ -45,13 +44,11 @@ SlabCheck::SlabCheck(Rpc& rpc, store::Store& store)
           [this](const auto& request, Buffer) { return With{answer(request)}; })) {}
 
 std::shared_ptr<SlabCheck::Weights> SlabCheck::weights_of(const std::shared_ptr<const codec::Cut>& cut) {
-  const auto found = std::ranges::find_if(weights_, [&](const auto& one) { return one->cut == cut; });
-  if (found != weights_.end()) return weights_.splice(weights_.begin(), weights_, found), weights_.front();
-  Index unknowns = cut->n(), count = 1;
-  weights_.remove_if([&](const auto& one) {
-    return (unknowns += one->cut->n()) > kRememberedUnknowns || ++count > kMostRemembered;
-  });
-  return weights_.emplace_front(new Weights{cut});
+  const std::string key = fmt::format("{}", fmt::ptr(cut.get()));
+  if (const auto known = weights_.find<Weights>(key)) return known;
+  return weights_.add(
+      &store_.companion<MemoryLedger>(), key, std::shared_ptr<Weights>(new Weights{cut}),
+      kBytesPerUnknown * cut->n() + kBytesPerDigest * std::min<Index>(cut->slabs(), kMostDigests));
 }
 
 SlabCheck::Findings SlabCheck::check(const std::shared_ptr<const codec::Cut>& cut, const store::BlockId& slab,

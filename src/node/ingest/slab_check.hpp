@@ -1,10 +1,10 @@
 #pragma once
 
-#include <list>
 #include <map>
 #include <memory>
 
 #include "codec/slabs/slab.hpp"
+#include "core/runtime/kept_items.hpp"
 #include "core/runtime/rpc.hpp"
 #include "farsolve/slab_proof.pb.h"
 #include "store/store.hpp"
@@ -44,7 +44,7 @@ class SlabCheck {
   pb::SlabDigests answer(const pb::AskSlabDigests& request);
 
   store::Store& store_;
-  std::list<std::shared_ptr<Weights>> weights_;  // the latest first
+  KeptItems weights_;  // by the addresses of their cuts
   Semaphore readings_;
   const Rpc::Registration server_;
 };
