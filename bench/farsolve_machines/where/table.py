@@ -65,8 +65,8 @@ def describe(records: Path, status_file: Path, trace_file: Path) -> str:
     machines = {each.worker: each for each in everyone if each.worker}
     job = json.loads(status_file.read_text())
     origin_s, seconds = job["created_at_s"], job["seconds"]
-    sent_s, answered_s, saved_s = (origin_s + seconds[name]
-                                   for name in ("upload", "answered", "acknowledged"))
+    sent_s, answered_s = origin_s + seconds["upload"], origin_s + seconds["answered"]
+    saved_s = origin_s + (seconds["acknowledged"] or seconds["upload"])  # the answer can come first
     spans = [span for span in spans_in(json.loads(trace_file.read_text())) if span.worker in machines]
     phases = [of_storing("upload", machines, origin_s, sent_s),
               *(phase for phase in of_solving(spans)
