@@ -81,12 +81,12 @@ struct Tally {
   std::optional<job::AttemptFailure> objection(double n, double memory, bool may_go_dense) const {
     if (rough_bytes > kRoughShare * memory) {
       return job::AttemptFailure{
-          "out_of_memory",
+          job::Outcome::out_of_memory,
           fmt::format("the compressed matrix would take about {:.2g} GB", rough_bytes * n / rows / 1e9)};
     }
     const double share = entries / (rows * n);
     if (!may_go_dense || rows < kJudgedShare * n || share <= kMostEntries) return std::nullopt;
-    return job::AttemptFailure{"incompressible",
+    return job::AttemptFailure{job::Outcome::incompressible,
                                fmt::format("the compressed rows keep {:.0f}% of their entries", 100 * share)};
   }
 

@@ -103,7 +103,7 @@ class Solver final : public KeptFactors::Solver {
       if (!next) return failed(scheduler::exhausted_reason(job_));
       if (next->method() == pb::DENSE && !fits(*next)) refuse(*next);
       const std::optional<AttemptFailure> failure = make_attempt(*next);
-      attempt().set_outcome(failure ? failure->outcome : "solved");
+      set_outcome(attempt(), failure ? failure->outcome : job::Outcome::solved);
       if (failure) attempt().set_detail(failure->detail);
       if (failure && failure->final) return failed(failure->detail);
       if (!failure) job_.set_state(pb::SOLVED);
@@ -133,7 +133,7 @@ class Solver final : public KeptFactors::Solver {
     }
     const AttemptFailure failure = job::attempt_failure_of(findings);
     if (!failure.final) return std::nullopt;
-    job.mutable_attempts(0)->set_outcome(failure.outcome);
+    set_outcome(*job.mutable_attempts(0), failure.outcome);
     job.set_state(pb::FAILED);
     job.set_reason(failure.detail);
     return Outcome{job, std::nullopt, rows_.readings()};

@@ -5,6 +5,7 @@
 
 #include "numeric/low_rank/compression/compression.hpp"
 #include "scheduler/low_rank_cost_model.hpp"
+#include "scheduler/outcome.hpp"
 
 namespace farsolve::scheduler {
 namespace {
@@ -99,8 +100,13 @@ pb::Attempt low_rank_rung(const pb::Job& job, Index tile, numeric::low_rank::Acc
   return attempt;
 }
 
-// Neither another job's factors nor a fault say anything of a rung.
-bool counts(const pb::Attempt& attempt) { return !attempt.reused_factors() && !is_spoilt(attempt.outcome()); }
+bool is_spoilt(const pb::Attempt& attempt) {
+  const Outcome outcome = outcome_of(attempt);
+  return outcome != Outcome::running && outcome != Outcome::solved && cause_of(outcome) != Cause::matrix;
+}
+
+// Only the matrix moves a job down the ladder. Another job's factors say nothing of a rung either.
+bool counts(const pb::Attempt& attempt) { return !attempt.reused_factors() && !is_spoilt(attempt); }
 
 pb::Attempt same_rung(const pb::Job& job, const pb::Attempt& last) {
   pb::Attempt attempt = low_rank_rung(job, last.panel_width(), {last.tolerance(), last.bits()});
@@ -137,14 +143,14 @@ pb::Attempt fp64_rung(const pb::Job& job, const pb::Attempt& last, double fine_t
 
 // To the FP64 rung, before it had failed.
 bool gave_way(const pb::Attempt& attempt) {
-  return attempt.outcome() == "penalties" || attempt.outcome() == "too_soft";
+  return outcome_of(attempt) == Outcome::penalties || outcome_of(attempt) == Outcome::too_soft;
 }
 
 // Then no factors in single precision will serve either.
 bool has_failed_in_fp64(const pb::Job& job) {
   const pb::Attempt* const attempt = last_fp64_rung(job);
-  return attempt && (attempt->passes() > 0 || attempt->outcome() == "ill_conditioned") &&
-         attempt->outcome() != "out_of_memory";
+  return attempt && (attempt->passes() > 0 || outcome_of(*attempt) == Outcome::ill_conditioned) &&
+         outcome_of(*attempt) != Outcome::out_of_memory;
 }
 
 bool only_low_rank(const pb::Job& job) {
@@ -162,22 +168,18 @@ std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt&
   if (may_go_dense(job)) {
     if (last.tolerance() != kAccuracies[0].tolerance) return std::nullopt;
     const bool dense_is_dear = job.n() >= kDenseIsDearFrom;
-    if (last.outcome() == "too_rough" || (dense_is_dear && last.outcome() == "inaccurate"))
+    if (outcome_of(last) == Outcome::too_rough || (dense_is_dear && outcome_of(last) == Outcome::inaccurate))
       return low_rank_rung(job, last.panel_width(), *tighter);
-    const bool too_dense = last.outcome() == "incompressible" || last.outcome() == "out_of_memory";
+    const bool too_dense =
+        outcome_of(last) == Outcome::incompressible || outcome_of(last) == Outcome::out_of_memory;
     if (too_dense && job.n() >= (last.compressed_bytes() == 0 ? kLooseIsWorthItFrom : kDenseIsDearFrom))
       return low_rank_rung(job, last.panel_width(), kLoose);
     return std::nullopt;
   }
-  if (last.outcome() == "out_of_memory") {
-    // A fault leaves the shares uneven, even once the workers are back.
-    const bool again = !job.recoveries().empty() &&
-                       std::ranges::count(job.attempts(), last.outcome(), &pb::Attempt::outcome) == 1;
-    return again ? std::optional(low_rank_rung(job, last.panel_width(), same)) : std::nullopt;
-  }
+  if (outcome_of(last) == Outcome::out_of_memory) return std::nullopt;
   const Index narrower = std::max({last.panel_width() / 4, narrowest_tile(job), kNarrowestRetry});
   const bool may_narrow = narrower < last.panel_width() && last.panel_width() * 16 > first_tile(job);
-  if (may_narrow && last.outcome() == "growth") return low_rank_rung(job, narrower, same);
+  if (may_narrow && outcome_of(last) == Outcome::growth) return low_rank_rung(job, narrower, same);
   if (tighter != kAccuracies.end()) return low_rank_rung(job, last.panel_width(), *tighter);
   const bool pivoted_well = last.growth() > 0 && last.growth() <= kSlightGrowth;
   if (may_narrow && !pivoted_well && last.panel_width() == first_tile(job))
@@ -187,7 +189,7 @@ std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt&
 
 // If nothing else can serve a transposed job, the low-rank ladder begins again in its equations' scales.
 std::optional<pb::Attempt> low_rank_in_best_scales(const pb::Job& job, const pb::Attempt& last) {
-  const bool fell_short = last.outcome() != "out_of_memory";
+  const bool fell_short = outcome_of(last) != Outcome::out_of_memory;
   const bool rescales =
       job.options().transpose() && !last.scaled_for_transpose() && fell_short && !may_go_dense(job);
   auto next = rescales ? low_rank_rung(job, first_tile(job), kAccuracies[0]) : low_rank_after(job, last);
@@ -226,7 +228,7 @@ std::optional<pb::Attempt> next_rung(const pb::Job& job, std::optional<double> s
   auto rungs = rungs_of(job);
   // Single precision could not tell the matrix from a singular one either.
   const bool suspect =
-      needs_dense_fp64 || (!low_rank.empty() && low_rank.back()->outcome() == "ill_conditioned");
+      needs_dense_fp64 || (!low_rank.empty() && outcome_of(*low_rank.back()) == Outcome::ill_conditioned);
   const Index next = std::ssize(dense) + (suspect && rungs[0].precision() == pb::FP32);
   if (next >= std::ssize(rungs)) return std::nullopt;
   rungs[next].set_dtype(job.matrix().dtype());
@@ -239,13 +241,13 @@ std::optional<pb::Attempt> first_fp64_rung(const pb::Job& job, const std::option
   const double condition = last.passes() > 0 ? job.accuracy().condition_estimate() : 0;
   const bool is_own = !last.cross() && !last.reused_factors();
   const bool is_soft =
-      is_own && last.outcome() == "ill_conditioned" && 0 < condition && condition < kBeyondTight;
+      is_own && outcome_of(last) == Outcome::ill_conditioned && 0 < condition && condition < kBeyondTight;
   const bool lost_its_probe = is_own && last.passes() > 0 && condition == 0;
   const bool is_last_hope =
       lost_its_probe && job.n() >= kLastHopeFrom && (!usual || usual->method() == pb::DENSE);
   if (!gave_way(last) && !is_soft && !is_last_hope) return std::nullopt;
   // The copy must show the softest motion, which the last attempt has measured.
-  const double fine = last.outcome() == "penalties" ? kFineBesidePenalties
+  const double fine = outcome_of(last) == Outcome::penalties ? kFineBesidePenalties
                       : condition > 0
                           ? std::clamp(kFinePerSoftness / condition, kFinest, kFineBesidePenalties / 10)
                           : kUsualFine;
@@ -261,14 +263,22 @@ std::optional<pb::Attempt> with_fp64_rung(const pb::Job& job, std::optional<pb::
     return first ? first : usual;
   }
   if (&last != last_fp64_rung(job)) return usual;
+  const bool rounds_differed = outcome_of(last) == Outcome::inaccurate && last.passes() == 0;
   const bool blames_rounds =
-      last.skeleton_levels() > 0 && (last.outcome() == "too_rough" || last.outcome() == "growth");
+      last.skeleton_levels() > 0 &&
+      (outcome_of(last) == Outcome::too_rough || outcome_of(last) == Outcome::growth || rounds_differed);
   return blames_rounds ? same_rung(job, last) : usual;
 }
 
-}  // namespace
+// What single precision suspects after the FP64 rung has had no room is not why the job fails.
+std::string last_word(const pb::Job& job) {
+  const pb::Attempt* const tight = last_fp64_rung(job);
+  if (tight && outcome_of(*tight) == Outcome::out_of_memory)
+    return "the model needs low-rank factors in FP64, and " + tight->detail();
+  return job.attempts().rbegin()->detail();
+}
 
-bool is_spoilt(std::string_view outcome) { return outcome == "checkpoint_lost" || outcome == "diverged"; }
+}  // namespace
 
 bool has_fp64_rung_left(const pb::Job& job) { return !last_fp64_rung(job); }
 
@@ -298,7 +308,7 @@ std::optional<pb::Attempt> next_attempt(const pb::Job& job, std::optional<double
                                         bool has_fp64_rung) {
   if (!job.attempts().empty()) {
     const pb::Attempt& last = *job.attempts().rbegin();
-    if (last.method() == pb::LOW_RANK && !last.reused_factors() && is_spoilt(last.outcome()))
+    if (last.method() == pb::LOW_RANK && !last.reused_factors() && is_spoilt(last))
       return same_rung(job, last);
   }
   auto next = next_rung(job, sampled);
@@ -334,7 +344,7 @@ std::string too_large_reason(const pb::Job& job) {
       "the job is too large for this cluster: the workers have too little memory for the dense method, and "
       "the "
       "low-rank one did not serve ({}); add workers",
-      job.attempts().empty() ? "a sample of the rows does not compress" : job.attempts().rbegin()->detail());
+      job.attempts().empty() ? "a sample of the rows does not compress" : last_word(job));
 }
 
 std::string exhausted_reason(const pb::Job& job) {
@@ -342,7 +352,7 @@ std::string exhausted_reason(const pb::Job& job) {
     return fmt::format(
         "low-rank factors gave no answer that passed the accuracy gate in {} attempts: allow the dense "
         "method. The last: {}",
-        job.attempts_size(), job.attempts().rbegin()->detail());
+        job.attempts_size(), last_word(job));
   }
   return fmt::format(
       "no answer passed the accuracy gate in {} attempts, down to panel width {} with shuffled columns. The "

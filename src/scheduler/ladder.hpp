@@ -32,8 +32,6 @@ inline bool is_fp64_rung(const pb::Attempt& attempt) {
 }
 // Whether the job has yet to try it.
 bool has_fp64_rung_left(const pb::Job& job);
-// A fault has ended an attempt with this outcome, so its rung is tried afresh.
-bool is_spoilt(std::string_view outcome);
 
 // What a job reserves room for while it waits: low rank, unless that is ruled out or has been given up.
 pb::Method first_method(const pb::Job& job, const Settings& settings);

@@ -118,7 +118,7 @@ class Coordinator {
     // A longer gap is an outage, in which the job is paused and loses no work.
     const Seconds unnoticed = std::min(gap, Seconds(services_.settings.failure_timeout_s));
     const bool was_paused = job.first_epoch() == job.epoch();
-    if (was_paused && job.attempts().rbegin()->outcome() != "running") return;  // between two attempts
+    if (was_paused && !scheduler::is_running(*job.attempts().rbegin())) return;  // between two attempts
     carried_.fault = {was_paused ? "the job was paused" : "the job lost its coordinator or its quorum",
                       now() - gap, unnoticed, false, false};
   }
@@ -262,7 +262,7 @@ class Coordinator {
       referee_.note_voided();
     }
     if (!ruling.failure) return true;
-    if (job_journal.has_attempt()) job_journal.attempt().set_outcome("model_failed");
+    if (job_journal.has_attempt()) set_outcome(job_journal.attempt(), Outcome::model_failed);
     return end(job_journal, pb::FAILED, *ruling.failure), false;
   }
 
@@ -335,7 +335,7 @@ class Coordinator {
     if (sampled && !tolerance)
       JobLog{job_id_, job.epoch()}.info("A sample of the rows does not compress, so the method is dense");
     pb::Attempt attempt = next_attempt(job, tolerance).value();
-    attempt.set_outcome("running");
+    set_outcome(attempt, Outcome::running);
     attempt.set_scales(scales_checksum());
     attempt.set_factors(services_.runtime.random());
     return attempt;
@@ -429,11 +429,12 @@ class Coordinator {
   }
 
   void conclude(JobJournal& job_journal, const AttemptFailure& attempt_failure) {
-    if (attempt_failure.crowded && queue_for_memory(job_journal, attempt_failure.detail)) return;
-    if (attempt_failure.passes) return set_aside(job_journal.job(), attempt_failure.detail);
-    probe("solve.attempt_" + attempt_failure.outcome);
+    if (attempt_failure.cause() == Cause::resources) return find_room(job_journal, attempt_failure);
+    require(!attempt_failure.final || attempt_failure.cause() == Cause::matrix,
+            "only the matrix has a verdict");
+    probe(fmt::format("solve.attempt_{}", name_of(attempt_failure.outcome)));
     JobLog{job_id_, job_journal.epoch()}.warn("The attempt was given up: {}", attempt_failure.detail);
-    job_journal.attempt().set_outcome(attempt_failure.outcome);
+    set_outcome(job_journal.attempt(), attempt_failure.outcome);
     job_journal.attempt().set_detail(attempt_failure.detail);
     // Factors that have lain in memory since another job do not get the last word.
     // Nor do those that an earlier release began in A's scales for a transposed job, nor those in
@@ -446,6 +447,20 @@ class Coordinator {
     job_journal.save();
     if (attempt_failure.keeps_tiles)
       carried_.rhs.reset(), low_rank::Run::pass_on_tiles(job_journal, next_attempt(job_journal.job()));
+  }
+
+  // The attempt goes on with it.
+  void find_room(JobJournal& job_journal, const AttemptFailure& shortage) const {
+    if (shortage.outcome == Outcome::confined) return spread_out(job_journal, shortage.detail);
+    if (shortage.outcome == Outcome::crowded && queue_for_memory(job_journal, shortage.detail)) return;
+    set_aside(job_journal.job(), shortage.detail);
+  }
+
+  static void spread_out(JobJournal& job_journal, const std::string& cause) {
+    probe("solve.spread_out_for_memory");
+    JobLog{job_journal.job().id(), job_journal.epoch()}.warn("Going on with all workers, since {}", cause);
+    job_journal.job().clear_allocation();
+    job_journal.save();
   }
 
   // At its old place, so no later job passes it, and for more memory each time. So in the end it runs alone.
@@ -485,7 +500,7 @@ class Coordinator {
     wait_while_held(job_id_, "storing", services_.directory.self().name);
     store_result(services_, job_journal, solved, before_waiting);
     wait_while_held(job_id_, "publishing", services_.directory.self().name);
-    job_journal.attempt().set_outcome("solved");
+    set_outcome(job_journal.attempt(), Outcome::solved);
     if (const auto& entries = referee_.precedent()) *job_journal.job().mutable_entries() = *entries;
     job_journal.job().mutable_progress()->set_fraction(1);
     end(job_journal, pb::SOLVED, "");

@@ -77,7 +77,7 @@ void add_saved_factors(const std::optional<pb::Job>& owner, Found& found) {
   wire::FoundFactors& factors = found[owner->attempts().rbegin()->factors()];
   factors.set_matrix(key_of_factored(*owner));
   *factors.mutable_attempt() = *owner->attempts().rbegin();
-  factors.mutable_attempt()->set_outcome("running");
+  set_outcome(*factors.mutable_attempt(), Outcome::running);
   factors.mutable_attempt()->clear_detail();
   factors.mutable_attempt()->clear_passes();
   factors.set_steps(owner->progress().steps());

@@ -51,12 +51,15 @@ HeldAnswer Guest::answer(const wire::SolveHeld& request, const Buffer& b) {
 
 Result<HeldAnswer> Guest::ask_epoch(const wire::SolveHeld& request, const Buffer& b) {
   if (now() >= leaves_at_) changed_.notify();
-  changed_.wait([this] { return !has_epoch_ || (!ticket_ && now() < leaves_at_); });
-  const auto ticket = ticket_ = std::make_shared<Ticket>(Ticket{request, b});
-  if (!std::exchange(has_epoch_, true)) {
-    leaves_at_ = now() + kLongestStay;
+  changed_.wait([this] { return !place_ || (!ticket_ && now() < leaves_at_); });
+  if (!place_) {
+    leaves_at_ = Instant::max();
+    place_ = places_.take([this] { leaves_at_ = {}, changed_.notify(); });
+    leaves_at_ = std::min(leaves_at_, now() + kLongestStay);
     scope_.spawn([self = shared_from_this()] { self->host_epoch(); });
   }
+  const auto ticket = ticket_ = std::make_shared<Ticket>(Ticket{request, b});
+  place_->used_at = now();
   changed_.notify();
   changed_.wait([&] { return ticket->outcome.has_value(); });
   return *ticket->outcome;
@@ -71,7 +74,7 @@ void Guest::host_epoch() {
   may_hurry_ = ending.ok();
   if (const auto ticket = std::exchange(ticket_, nullptr))
     ticket->outcome = ending ? error(Code::unavailable, "its epoch has ended") : ending.error();
-  has_epoch_ = false;
+  place_.reset();
   changed_.notify();
 }
 
@@ -141,7 +144,8 @@ void Guest::run_epoch(pb::Job guest) {
   spare_late_members(*worker_group);
   keep_to_rounding(*worker_group, job_journal.attempt());
   worker_group->release_bystanders(input.keepers(), /*is_new=*/false);
-  if (job_journal.attempt().has_borrowed()) leaves_at_ = now() + kLongestStayIfCorrected;
+  if (job_journal.attempt().has_borrowed())
+    leaves_at_ = std::min(leaves_at_, now() + kLongestStayIfCorrected);
 
   const EpochContext context{services_, job_journal, *worker_group, input, carried};
   const auto begin = job_journal.attempt().method() == pb::DENSE ? DenseRun::begin : low_rank::Run::begin;

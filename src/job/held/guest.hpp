@@ -2,6 +2,7 @@
 
 #include "job/coordinator/epoch/held_system.hpp"
 #include "job/coordinator/epoch/model_referee.hpp"
+#include "job/held/guest_places.hpp"
 
 namespace farsolve::job {
 
@@ -9,9 +10,9 @@ namespace farsolve::job {
 // job/protocol/guests.hpp. An epoch lasts while requests keep coming.
 class Guest : public std::enable_shared_from_this<Guest> {
  public:
-  // Its epochs run in `scope`. The services must outlive that.
-  Guest(const Services& services, Scope& scope, pb::Job job)
-      : services_(services), scope_(scope), job_(std::move(job)) {}
+  // Its epochs run in `scope`. The services and the places must outlive that.
+  Guest(const Services& services, Scope& scope, GuestPlaces& places, pb::Job job)
+      : services_(services), scope_(scope), places_(places), job_(std::move(job)) {}
 
   // One at a time, in their order. Fails with `failed` if that takes a job. Throws Failure.
   HeldAnswer answer(const wire::SolveHeld& request, const Buffer& b);
@@ -32,14 +33,15 @@ class Guest : public std::enable_shared_from_this<Guest> {
 
   const Services& services_;
   Scope& scope_;
+  GuestPlaces& places_;
   const pb::Job job_;
   ModelReferee referee_{services_};
   Exclusions exclusions_;
   Semaphore turn_{1};
-  std::shared_ptr<Ticket> ticket_;  // that waits for its outcome
-  bool has_epoch_ = false;
-  bool may_hurry_ = true;  // unless the last epoch failed: see haste.hpp
-  Instant leaves_at_;      // from then on, the epoch ends before the next request
+  std::shared_ptr<Ticket> ticket_;             // that waits for its outcome
+  std::shared_ptr<GuestPlaces::Place> place_;  // while it has an epoch
+  bool may_hurry_ = true;                      // unless the last epoch failed: see haste.hpp
+  Instant leaves_at_;                          // from then on, the epoch ends before the next request
   Signal changed_;
 };
 

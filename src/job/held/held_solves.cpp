@@ -17,7 +17,7 @@ namespace {
 constexpr Bytes kMostOfUser = 32 * kMiB, kMostOfAll = 64 * kMiB, kMostWithNewcomers = 96 * kMiB;
 constexpr Bytes kLeastCost = 512 * kKiB;
 constexpr Index kMostUnderWay = 2;  // of one user on one matrix, so another user never waits behind more
-constexpr std::size_t kMostGuests = 8;
+constexpr Index kMostGuests = 8;
 constexpr Seconds kLongestAnswer{280}, kBetweenLooks{0.25};
 
 void check(const wire::SolveHeld& request, const Buffer& b) {
@@ -119,15 +119,14 @@ class HeldSolves::Host {
     std::erase_if(guests_, [](const auto& entry) { return entry.second.expired(); });
     const std::string key = request.job().input_digest() + request.job().id();
     if (guests_.contains(key)) return guests_.at(key).lock();
-    if (guests_.size() >= kMostGuests)
-      throw Failure(error(Code::failed, "{} hosts too many matrices", services_.directory.self().name));
-    const auto guest = std::make_shared<Guest>(services_, epochs_, request.job());
+    const auto guest = std::make_shared<Guest>(services_, epochs_, places_, request.job());
     guests_[key] = guest;
     return guest;
   }
 
   const Services& services_;
   Residents residents_;
+  GuestPlaces places_{kMostGuests};
   std::map<std::string, std::weak_ptr<Guest>> guests_;  // each lives while it has a request or an epoch
   std::map<std::string, Bytes> waiting_;                // by user
   Bytes all_waiting_ = 0;

@@ -40,13 +40,13 @@ bool pivots_drowned(const pb::Attempt& attempt, const numeric::Scaling& scaling,
 
 std::optional<AttemptFailure> flaw_in(const numeric::Scaling& scaling) {
   if (scaling.nonfinite_row >= 0) {
-    return AttemptFailure{"inaccurate",
+    return AttemptFailure{Outcome::inaccurate,
                           fmt::format("row {} of the matrix is not finite", scaling.nonfinite_row), true};
   }
   if (scaling.zero_row < 0 && scaling.zero_col < 0) return std::nullopt;
   const bool row = scaling.zero_row >= 0;
   return AttemptFailure{
-      "singular",
+      Outcome::singular,
       fmt::format("the matrix is singular: {} {} (counting from 0) is all zeros. Look for {}",
                   row ? "row" : "column", row ? scaling.zero_row : scaling.zero_col,
                   row ? "an equation that was never assembled" : "an unknown that no equation uses"),
@@ -57,23 +57,23 @@ std::optional<AttemptFailure> doomed(const pb::Attempt& attempt, const lu::Growt
   const bool low = attempt.precision() == pb::FP32, compressed = attempt.method() == pb::LOW_RANK;
   const double limit = low ? kMostGrowthFp32 : compressed ? kMostGrowthWhenLifted : kMostGrowthFp64;
   if (growth.max_u > limit || growth.max_multiplier > limit) {
-    return AttemptFailure{"growth",
+    return AttemptFailure{Outcome::growth,
                           fmt::format("elements grew during elimination: max|U| = {:.2g}, max|L| = {:.2g}",
                                       growth.max_u, growth.max_multiplier)};
   }
   if (!growth.zero_pivot) return std::nullopt;
-  if (low) return AttemptFailure{"ill_conditioned", "pivots vanish in single precision"};
-  if (compressed) return AttemptFailure{"ill_conditioned", "pivots vanish in the compressed matrix"};
+  if (low) return AttemptFailure{Outcome::ill_conditioned, "pivots vanish in single precision"};
+  if (compressed) return AttemptFailure{Outcome::ill_conditioned, "pivots vanish in the compressed matrix"};
   const double grown = std::max(growth.max_u, growth.max_multiplier);
   if (grown > (attempt.shuffled_columns() ? kOrdinaryGrowth : kSlightGrowth)) {
     return AttemptFailure{
-        "growth",
+        Outcome::growth,
         fmt::format("elements grew to {:.2g} during elimination, and then a pivot was zero. If every "
                     "attempt ends so, the matrix is singular: check the model for missing supports "
                     "and duplicated elements.",
                     grown)};
   }
-  return AttemptFailure{.outcome = "singular",
+  return AttemptFailure{.outcome = Outcome::singular,
                         .detail = numeric::singular_reason("elimination met an exactly zero pivot"),
                         .final = true};
 }

@@ -6,18 +6,22 @@
 #include "farsolve/job.pb.h"
 #include "lu/dense/layout/tile.hpp"
 #include "numeric/scaling.hpp"
+#include "scheduler/outcome.hpp"
 
 // What the matrix and the pivots say of an attempt, before there is an answer to verify.
 namespace farsolve::job {
 
-// Why an attempt gave no answer. `outcome` is one of those that pb::Attempt lists.
+using scheduler::Cause;
+using scheduler::Outcome;
+
+// Why an attempt gave no answer.
 struct AttemptFailure {
-  std::string outcome;
+  Cause cause() const { return scheduler::cause_of(outcome); }
+
+  Outcome outcome;
   std::string detail;
   bool final = false;        // no other attempt could do better
-  bool passes = false;       // the attempt is not to blame, and has no outcome: it goes on later
   bool keeps_tiles = false;  // the next attempt may start from this one's compressed matrix
-  bool crowded = false;      // it passes, once other jobs have left it more memory
 };
 
 // Whether the workers may multiply in split bf16, with twelve times FP32's error.

@@ -9,20 +9,20 @@ namespace farsolve::job {
 // Of findings that are not `solved`.
 inline AttemptFailure attempt_failure_of(const numeric::Findings& answer) {
   using numeric::Verdict;
-  if (answer.verdict == Verdict::singular) return {"singular", answer.reason, true};
-  if (answer.verdict == Verdict::undetermined) return {"undetermined", answer.reason, true};
-  if (answer.verdict == Verdict::ill_conditioned) return {"ill_conditioned", answer.reason};
-  if (answer.verdict == Verdict::too_rough) return {"too_rough", answer.reason};
-  if (answer.verdict == Verdict::too_soft) return {"too_soft", answer.reason};
-  return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
+  if (answer.verdict == Verdict::singular) return {Outcome::singular, answer.reason, true};
+  if (answer.verdict == Verdict::undetermined) return {Outcome::undetermined, answer.reason, true};
+  if (answer.verdict == Verdict::ill_conditioned) return {Outcome::ill_conditioned, answer.reason};
+  if (answer.verdict == Verdict::too_rough) return {Outcome::too_rough, answer.reason};
+  if (answer.verdict == Verdict::too_soft) return {Outcome::too_soft, answer.reason};
+  return {Outcome::inaccurate, answer.reason, answer.verdict == Verdict::unrepresentable};
 }
 
 inline AttemptFailure has_strays() {
-  return {"scattered", "the rows have large entries in columns all over the model"};
+  return {Outcome::scattered, "the rows have large entries in columns all over the model"};
 }
 
 inline AttemptFailure has_chains() {
-  return {"penalties",
+  return {Outcome::penalties,
           "many rows have penalties beside which single precision would lose their other entries"};
 }
 

@@ -265,10 +265,10 @@ HttpReply Api::serve(const Route& route, HttpRequest& request) {
   const auto sent_to = is_of_sender(request.method, route.pattern)
                            ? capture([&] { return managed_job(request); })
                            : Error{Code::not_found};
-  const auto heard = sent_to ? sender_watch_.hear(sent_to.value()) : nullptr;
+  const bool is_part = route.pattern.ends_with("{part}") || route.handle == &Api::pieces;
+  const auto heard = sent_to ? sender_watch_.hear(sent_to.value(), is_part) : nullptr;
   // Polls and parts may wait for long, so they have pools of their own.
-  const bool waits_its_turn = route.access != Access::anyone && route.handle != &Api::status &&
-                              !route.pattern.ends_with("{part}") && route.handle != &Api::pieces;
+  const bool waits_its_turn = route.access != Access::anyone && route.handle != &Api::status && !is_part;
   const auto turn = waits_its_turn ? requests_.acquire(request.caller.name) : nullptr;
   if (turn) pace(request.caller), admit(request, route.access);
   request.read_body = [&, read = request.read_body] {
@@ -278,7 +278,7 @@ HttpReply Api::serve(const Route& route, HttpRequest& request) {
   };
   try {
     HttpReply reply = (this->*route.handle)(request);
-    if (sent_to) sender_watch_.count(sent_to.value(), request.content_length);
+    if (sent_to) sender_watch_.count(sent_to.value(), request.content_length, is_part);
     if (route.access != Access::anyone) check_may_still_see(route, request);
     reply.held_until_sent =
         std::make_shared<std::array<Semaphore::Permit, 2>>(std::array{turn, reply.held_until_sent});

@@ -31,7 +31,7 @@ SenderWatch::SenderWatch(Runtime& runtime, Rpc& rpc, const Directory& directory,
       [this](const auto& question, Buffer) { return With{recall(question.job_id())}; });
 }
 
-std::shared_ptr<void> SenderWatch::hear(const std::string& id) {
+std::shared_ptr<void> SenderWatch::hear(const std::string& id, bool is_part) {
   const Instant now = runtime_.now();
   if (!heard_.contains(id)) {
     const auto last_heard = [&](const auto& entry) {
@@ -44,18 +44,20 @@ std::shared_ptr<void> SenderWatch::hear(const std::string& id) {
     }
   }
   const auto entry = heard_.try_emplace(id, Heard{now, now}).first;
-  ++entry->second.under_way;
-  return {nullptr, [this, entry](void*) {
+  ++entry->second.under_way, entry->second.parts_under_way += is_part;
+  return {nullptr, [this, entry, is_part](void*) {
             Heard& heard = entry->second;
             heard.advance(runtime_.now());
+            heard.parts_under_way -= is_part;
             if (--heard.under_way == 0 && !heard.has_succeeded) heard_.erase(entry);
           }};
 }
 
-void SenderWatch::count(const std::string& id, Bytes body) {
+void SenderWatch::count(const std::string& id, Bytes body, bool is_part) {
   Heard& heard = heard_.at(id);
   heard.advance(runtime_.now());
   heard.has_succeeded = true, heard.bytes += double(body), heard.recent_bytes += double(body);
+  if (is_part) heard.last_part = heard.last;
 }
 
 pb::HeardOfSenders SenderWatch::recall(const std::string& id) const {
@@ -64,6 +66,8 @@ pb::HeardOfSenders SenderWatch::recall(const std::string& id) const {
   const Heard heard = is_known ? heard_.at(id) : Heard{now, started_at_};
   pb::HeardOfSenders reply;
   reply.set_silent_s(heard.under_way > 0 ? 0 : Seconds(now - heard.last).count());
+  if (const auto last = heard.parts_under_way > 0 ? now : heard.last_part)
+    reply.set_parts_silent_s(Seconds(now - *last).count());
   reply.set_age_s(Seconds(now - heard.first).count());
   reply.set_bytes(heard.bytes);
   reply.set_recent_bytes(faded(heard.recent_bytes, now - heard.last));

@@ -10,7 +10,8 @@
 namespace farsolve::node {
 
 // Whether an upload's senders are still there, and how fast they are. Every worker remembers the requests
-// that it has served, and one that is asked for a status adds up what all remember. It decides nothing.
+// that it has served, and one that is asked for a status adds up what all remember. A job that waits for
+// lost parts asks too: see job/coordinator/record/part_request.hpp.
 class SenderWatch {
  public:
   struct Pace {
@@ -25,16 +26,17 @@ class SenderWatch {
   SenderWatch(Runtime& runtime, Rpc& rpc, const Directory& directory, Seconds memory);
 
   // The job's sender counts as heard while the result lives. Never waits.
-  [[nodiscard]] std::shared_ptr<void> hear(const std::string& id);
+  [[nodiscard]] std::shared_ptr<void> hear(const std::string& id, bool is_part);
   // Meanwhile, once the request has succeeded.
-  void count(const std::string& id, Bytes body);
+  void count(const std::string& id, Bytes body, bool is_part);
   // By the workers that answer at once. Waits in a fiber.
   Pace pace_of(const std::string& id);
 
  private:
   struct Heard {
     Instant first, last;
-    Index under_way = 0;
+    Index under_way = 0, parts_under_way = 0;
+    std::optional<Instant> last_part = {};
     bool has_succeeded = false;
     double bytes = 0, recent_bytes = 0;  // the second as of `last`
 

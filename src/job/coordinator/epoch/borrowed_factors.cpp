@@ -12,7 +12,7 @@ namespace farsolve::job {
 
 AttemptFailure EpochRun::lost_what_was_borrowed() {
   probe("patch.lost_borrowed_factors");
-  return {"checkpoint_lost", "the workers no longer have all the factors of the earlier matrix"};
+  return {Outcome::checkpoint_lost, "the workers no longer have all the factors of the earlier matrix"};
 }
 
 // The scales and the norms are found afresh from every entry, since the gate and the verdict rest on them.

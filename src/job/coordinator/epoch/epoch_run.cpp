@@ -95,7 +95,7 @@ EpochRun::Ending EpochRun::run() {
   race({do_work, watch, [this] { keep_record(); }, [this] { carried_.reply_cache.keep_saving(); }}).value();
   update_record();
   const auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending);
-  gives_way_ = attempt_failure && attempt_failure->crowded;
+  gives_way_ = attempt_failure && attempt_failure->outcome == Outcome::crowded;
   keep_tiles_ = !attempt_failure || attempt_failure->keeps_tiles || gives_way_ || !may_factor();
   // They are another matrix's.
   if (attempt_failure && borrows()) carried_.analysis.reset(), carried_.scaling.reset();

@@ -157,11 +157,11 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, bool needed
   };
   race({await_strips, [this] { await_failure(); }}).value();
   if (std::ranges::any_of(made_, [](const auto& strip) { return strip.second.misscaled(); }))
-    return AttemptFailure{"scattered", "some rows have their largest entries far from their points"};
+    return AttemptFailure{Outcome::scattered, "some rows have their largest entries far from their points"};
   if (is_too_large() && attempt.cross())
-    return AttemptFailure{"incompressible", "the blocks that the model's points give do not compress"};
+    return AttemptFailure{Outcome::incompressible, "the blocks that the model's points give do not compress"};
   if (is_too_large()) {
-    return AttemptFailure{"incompressible",
+    return AttemptFailure{Outcome::incompressible,
                           fmt::format("{} {}{:.0f}% of its entries",
                                       given_up_ > 0 ? "by its sketches, the compressed matrix would have"
                                                     : "the compressed matrix has",

@@ -71,7 +71,7 @@ std::variant<Analysis, AttemptFailure> analyse_model(WorkerGroup& worker_group, 
   std::vector<BlockSurvey> surveys;
   offload(Lane::compute, [&] { surveys = plan_surveys(points.as<const Point>(), width); });
   if (surveys.empty())
-    return AttemptFailure{"scattered", "the model's points do not tell its unknowns apart"};
+    return AttemptFailure{Outcome::scattered, "the model's points do not tell its unknowns apart"};
 
   const Holders holders = compressors(std::ssize(surveys));
   std::vector<Analysis> blocks(surveys.size());
@@ -87,7 +87,7 @@ std::variant<Analysis, AttemptFailure> analyse_model(WorkerGroup& worker_group, 
       throw Failure(error(Code::not_found, "some row or column has no entries of usual size near its point"));
     blocks[block] = decode_analysis(std::ssize(survey.unknowns), found);
   });
-  if (is_blind) return AttemptFailure{"scattered", status.error().message};
+  if (is_blind) return AttemptFailure{Outcome::scattered, status.error().message};
   status.value();
 
   Analysis analysis;

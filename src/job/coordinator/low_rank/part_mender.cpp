@@ -4,7 +4,6 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
-#include "farsolve/parts.pb.h"
 #include "matrix/manifest/manifest.hpp"
 #include "matrix/sources/part_blocks.hpp"
 
@@ -29,7 +28,7 @@ bool PartMender::take_on_loss() {
 }
 
 void PartMender::find_missing() {
-  missing_.clear();
+  missing_.clear(), first_lacking_.reset();
   for (const PlacedPart& part : matrix_.parts()) {
     const auto is_lost = [this](WorkerId reader) { return worker_group_.is_lost(reader); };
     if (part.block.holders().empty() || outside_.contains(part.block.index())) continue;
@@ -74,7 +73,7 @@ void PartMender::await_missing() {
     if (!news.empty()) post(news), got_one_at = now();
     if (posted_.empty()) outsider_.reset();
     if (posted_.empty() || outsider_) return;
-    if (now() - got_one_at > kPatienceWithSenders) {
+    if (request_.have_senders_stopped(got_one_at)) {
       exclusions_.waited_for_senders = now() - got_one_at;
       throw Failure(
           error(Code::unavailable, "{} parts of A were lost, and are not sent again", posted_.size()));
@@ -89,20 +88,28 @@ void PartMender::await_missing() {
   }
 }
 
+// A strip has up to a hundred slabs, and nearly all workers get none. So they are asked for one of each
+// strip.
 void PartMender::watch(const Member& worker) {
   const std::optional<WorkerId> id = worker_group_.find(worker.name);
-  for (;; sleep_for(kBetweenLooksForParts)) {
-    wire::AwaitParts request;
-    request.set_bucket(matrix_.shape().bucket);
-    for (const matrix::Part& block : lacking()) *request.add_parts() = encode(block);
+  for (bool has_had_one = false;; sleep_for(kBetweenLooksForParts)) {
+    if (!first_lacking_) first_lacking_ = request_for(lacking(/*most_of_part=*/1));
+    const wire::AwaitParts request = has_had_one ? request_for(lacking()) : *first_lacking_;
     const auto reply = services_.rpc.call<wire::AwaitParts>(worker.address, request, kPatienceWithSenders);
     if (!reply) continue;
     if (!id || worker_group_.is_lost(*id)) sleep_for(kTimeToReturn);
     for (const matrix::Part& block : decode(reply->message.parts()))
       found_.try_emplace({block.index, matrix::raw_digest_of(block.digest)},
                          matrix::Part{block.index, block.digest, {worker.name}});
-    if (!reply->message.parts().empty()) take_found();
+    if (!reply->message.parts().empty()) has_had_one = true, first_lacking_.reset(), take_found();
   }
+}
+
+wire::AwaitParts PartMender::request_for(std::span<const matrix::Part> blocks) const {
+  wire::AwaitParts request;
+  request.set_bucket(matrix_.shape().bucket);
+  for (const matrix::Part& block : blocks) *request.add_parts() = encode(block);
+  return request;
 }
 
 std::vector<matrix::Part> PartMender::blocks_of(Index part) const {
@@ -114,11 +121,13 @@ std::vector<matrix::Part> PartMender::blocks_of(Index part) const {
   return blocks;
 }
 
-std::vector<matrix::Part> PartMender::lacking() const {
+std::vector<matrix::Part> PartMender::lacking(std::size_t most_of_part) const {
   std::vector<matrix::Part> blocks;
-  for (const Index part : missing_)
-    std::ranges::copy_if(blocks_of(part), std::back_inserter(blocks),
-                         [](const auto& block) { return block.holders.empty(); });
+  for (const Index part : missing_) {
+    std::vector<matrix::Part> own = blocks_of(part);
+    std::erase_if(own, [](const auto& block) { return !block.holders.empty(); });
+    blocks.insert(blocks.end(), own.begin(), own.begin() + Index(std::min(own.size(), most_of_part)));
+  }
   return blocks;
 }
 

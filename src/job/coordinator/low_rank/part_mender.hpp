@@ -1,5 +1,6 @@
 #pragma once
 
+#include "farsolve/parts.pb.h"
 #include "job/coordinator/record/part_request.hpp"
 #include "job/passes/distributed_matrix.hpp"
 
@@ -33,7 +34,8 @@ class PartMender {
   [[noreturn]] void watch(const Member& worker);
   // With no holder, unless it has turned up.
   std::vector<matrix::Part> blocks_of(Index part) const;
-  std::vector<matrix::Part> lacking() const;
+  std::vector<matrix::Part> lacking(std::size_t most_of_part = SIZE_MAX) const;
+  wire::AwaitParts request_for(std::span<const matrix::Part> blocks) const;
   void take_found();
   void post(std::span<const wire::StoredBlock> parts);
 
@@ -49,6 +51,7 @@ class PartMender {
   std::optional<std::string> outsider_;   // one of those that has too many
   // The blocks that have turned up, by index and content, until their parts are whole.
   std::map<std::pair<Index, Digest>, matrix::Part> found_;
+  std::optional<wire::AwaitParts> first_lacking_;  // for the first block that each part lacks
   Signal changed_;
 };
 

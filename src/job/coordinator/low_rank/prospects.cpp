@@ -53,7 +53,7 @@ std::optional<AttemptFailure> poor_prospects(const pb::Attempt& attempt, const T
                             first->second.has_usual_pivot() && tiling.width(0) >= kManyPivots;
   const double pivot = shows_pivots ? first->second.usual_pivot() : 1;
   if (pivot < kDrownedPivot * attempt.tolerance())
-    return AttemptFailure{"inaccurate",
+    return AttemptFailure{Outcome::inaccurate,
                           "most of the first panel's pivots are smaller than the errors of its tiles"};
 
   if (std::ssize(panels) < kPanelsJudged) return std::nullopt;
@@ -67,7 +67,7 @@ std::optional<AttemptFailure> poor_prospects(const pb::Attempt& attempt, const T
                                            attempt, density, resources);
   if (share <= (doubtful ? kShareIfDoubtful : 1)) return std::nullopt;
   return AttemptFailure{
-      "incompressible",
+      Outcome::incompressible,
       fmt::format("by step {}, the multipliers keep {:.0f}% of their entries", steps, 100 * density)};
 }
 

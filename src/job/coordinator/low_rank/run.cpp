@@ -19,8 +19,7 @@ constexpr Index kManyWorkers = 320;
 constexpr double kMostUnsavedAmongMany = 0.05;
 // In which a worker whose call has failed may turn out to be lost.
 constexpr Seconds kTimeToBlame{0.5};
-constexpr double kTimeoutsToBlame = 2;  // likewise, one that has been cut off
-constexpr Index kTriesToPrepare = 3;    // so that a broken connection ends no epoch
+constexpr Index kTriesToPrepare = 3;  // so that a broken connection ends no epoch
 constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
@@ -57,7 +56,7 @@ void Run::pass_on_tiles(JobJournal& job_journal, const std::optional<pb::Attempt
       next->scaled_for_transpose() != attempt.scaled_for_transpose())
     return;
   pb::Attempt heir = *next;
-  heir.set_outcome("running");
+  set_outcome(heir, Outcome::running);
   heir.set_factors(attempt.factors());
   heir.set_scales(attempt.scales());
   heir.set_rounding(attempt.rounding());
@@ -96,9 +95,9 @@ EpochRun::Ending Run::work() {
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
   if (auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending)) {
-    attempt_failure->keeps_tiles =
-        rounds_ && compressed_ && !attempt_failure->final && !attempt_failure->passes &&
-        !scheduler::is_spoilt(attempt_failure->outcome) && !job_journal_.attempt().reused_factors();
+    attempt_failure->keeps_tiles = rounds_ && compressed_ && !attempt_failure->final &&
+                                   attempt_failure->cause() == Cause::matrix &&
+                                   !job_journal_.attempt().reused_factors();
   }
   return std::move(*ending);
 }
@@ -433,17 +432,27 @@ EpochRun::Ending Run::refine() {
   if (const auto& layout = compression_.fine_layout()) {
     *common.mutable_fine_layout() = layout->encode();
     fine.emplace(worker_group_.peers(), job_journal_.epoch(), *layout, *carried_.analysis);
-    if (needs_fine_copy) fine->fail_on_loss(Seconds(kTimeoutsToBlame * services_.settings.failure_timeout_s));
+    if (needs_fine_copy) fine->insist();
   }
   std::set<WorkerId> sweepers = holders_of(*team_);
   for (const std::vector<WorkerId>& shelf : team_->shelves) sweepers.insert(shelf.begin(), shelf.end());
   Helpers helpers(services_, worker_group_, job_journal_.job(), matrix_, common, sweepers);
-  const numeric::Findings answer = with_entry(job_journal_.attempt().dtype(), [&]<class E>(E) {
+  const auto search = [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors_->as_remote<E>();
     if (fine) system.fine = fine->as_remote<E>();
     system.may_give_way = may_give_way();
-    return find_answer(system, history_.digests().back(), &helpers);
-  });
+    const numeric::Findings findings = find_answer(system, history_.digests().back(), &helpers);
+    // A solved job leaves its factors whole in memory. Saved ones are read only as a solve needs them.
+    if (findings.verdict == numeric::Verdict::solved && factors_->solves() == 0 &&
+        job_journal_.attempt().reused_factors())
+      system.solve(numeric::Op::plain, numeric::Matrix<E>::zeros(system.n(), 1));
+    return findings;
+  };
+  const auto searched = capture([&] { return with_entry(job_journal_.attempt().dtype(), search); });
+  if (!searched && needs_fine_copy && fine && fine->has_failed()) {
+    if (const auto shortage = await_shortage_for_copy()) return *shortage;
+  }
+  const numeric::Findings& answer = searched.value();
   log_time(fmt::format("Refining, with {} triangular solves,", factors_->solves()));
   return conclude(answer, growth_);
 }

@@ -64,8 +64,9 @@ class Run final : public EpochRun {
   void record(const wire::PanelReport& report);
   [[noreturn]] void settle_disagreement(const std::string& what);
   bool may_need_tiles() const;
-  bool lacks_workers() const;
-  void note_shortage(const std::string& worker, bool crowded);
+  double absent_share() const;
+  AttemptFailure shortage_of(WorkerId worker) const;
+  std::optional<AttemptFailure> await_shortage_for_copy();
   const Tiling& tiling() const { return carried_.analysis->tiling; }
   const Plan* plan() const { return rounds_ ? &rounds_->plan() : nullptr; }
   // Of the matrix that the team factors.
@@ -96,7 +97,7 @@ class Run final : public EpochRun {
   Instant counted_until_ = began_;
   std::optional<Instant> saving_since_;  // the early work that the latest look has found
   Instant last_saved_ = began_;
-  const bool began_short_of_workers_ = lacks_workers();
+  const double absent_at_first_ = absent_share();
   std::vector<wire::PollReply> poll_replies_;
   std::vector<Index> known_panels_;  // by worker
   lu::Growth growth_;

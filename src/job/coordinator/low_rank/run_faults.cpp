@@ -4,6 +4,7 @@
 #include "core/probe.hpp"
 #include "job/coordinator/low_rank/prospects.hpp"
 #include "job/coordinator/low_rank/run.hpp"
+#include "job/coordinator/low_rank/shortage.hpp"
 #include "job/coordinator/record/utilisation_meter.hpp"
 #include "scheduler/ladder.hpp"
 
@@ -12,6 +13,8 @@ namespace {
 
 // Of the budget for lost work, the most by which the checkpoint may lag.
 constexpr double kMostLag = 0.4;
+// In which a worker that has been cut off turns out to be lost, and every other one is polled.
+constexpr double kTimeoutsToBlame = 2;
 
 Resources resources_of(const Settings& settings, const WorkerGroup& worker_group,
                        const pb::Attempt& attempt) {
@@ -29,7 +32,7 @@ Resources resources_of(const Settings& settings, const WorkerGroup& worker_group
 }  // namespace
 
 AttemptFailure Run::lost_checkpoint() {
-  return {"checkpoint_lost", "a saved panel could not be read, so it is factored again"};
+  return {Outcome::checkpoint_lost, "a saved panel could not be read, so it is factored again"};
 }
 
 // A slab that is coded anew can make two holders' tiles differ, so the rung begins afresh. If it happens
@@ -38,8 +41,8 @@ AttemptFailure Run::other_skeletons() const {
   probe("rounds.twins_disagreed");
   const bool may_be_fault =
       input_.shape().is_coded() &&
-      std::ranges::count(job_journal_.job().attempts(), "diverged", &pb::Attempt::outcome) == 0;
-  return {may_be_fault ? "diverged" : "inaccurate",
+      std::ranges::count(job_journal_.job().attempts(), Outcome::diverged, scheduler::outcome_of) == 0;
+  return {may_be_fault ? Outcome::diverged : Outcome::inaccurate,
           "a skeleton task gave other numbers when it was run again"};
 }
 
@@ -91,7 +94,7 @@ wire::Poll Run::next_poll(WorkerId worker) const {
 }
 
 void Run::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
-  const std::string& name = worker_group_.members()[worker].name;
+  poll_replies_[worker] = poll_reply;
   known_panels_[worker] += poll_reply.panels_size();
   for (const wire::PanelReport& report : poll_reply.panels()) {
     validate(team_ && is_below(report.step(), ring_tiling().blocks()), "a panel is in the matrix");
@@ -104,36 +107,39 @@ void Run::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
                                       resources_of(services_.settings, worker_group_, attempt),
                                       rounds_ ? std::optional(tiling().n()) : std::nullopt);
   if (poll_reply.has_disagreement_at()) disagreement_at_ = poll_reply.disagreement_at();
-  if (poll_reply.out_of_memory()) note_shortage(name, poll_reply.crowded());
+  if (poll_reply.out_of_memory() && !attempt_failure_) attempt_failure_ = shortage_of(worker);
   if (poll_reply.rounds_differ() && rounds_) attempt_failure_ = other_skeletons();
   if (poll_reply.checkpoint_lost()) attempt_failure_ = lost_checkpoint();
   services_.utilisations.on_poll_reply(job_journal_.attempt().factors(), job_journal_.epoch(),
                                        worker_group_.size(), worker_group_.members()[worker], poll_reply);
-  poll_replies_[worker] = poll_reply;
   changed_.notify();
 }
 
-// Those that are down or drain may come back, and so may those that did not answer.
-bool Run::lacks_workers() const {
-  const auto& allocation = job_journal_.job().allocation();
-  return std::ranges::any_of(services_.directory.workers(), [&](const Member& worker) {
-    return !worker.live || worker.draining ||
-           (std::ranges::count(allocation, worker.name) > 0 &&
-            std::ranges::count(worker_group_.responders(), worker.name) == 0);
-  });
+double Run::absent_share() const {
+  std::vector<std::string> present = worker_group_.responders();
+  for (const WorkerId worker : worker_group_.lost())
+    std::erase(present, worker_group_.members()[worker].name);
+  return low_rank::absent_share(job_journal_.job(), services_.directory.workers(), present);
 }
 
-// Only factors that would not fit alone cost a rung. A job that has no other method also waits for workers.
-void Run::note_shortage(const std::string& worker, bool crowded) {
-  const std::string outgrew = fmt::format("the factors outgrew the memory of {}", worker);
-  if (!crowded && (scheduler::may_go_dense(job_journal_.job()) || !began_short_of_workers_)) {
-    attempt_failure_ = {"out_of_memory", outgrew};
-  } else if (!attempt_failure_) {
-    attempt_failure_ = {.detail = crowded ? fmt::format("other jobs have taken the memory of {}", worker)
-                                          : outgrew + " while other workers were down or draining",
-                        .passes = true,
-                        .crowded = crowded};
-  }
+AttemptFailure Run::shortage_of(WorkerId worker) const {
+  return blame({.worker = worker_group_.members()[worker].name,
+                .is_crowded = poll_replies_[worker].crowded(),
+                .inherits_shares = !recovered_.with_analysis.empty(),
+                .absent_share = std::max(absent_at_first_, absent_share())},
+               job_journal_.job(), std::ssize(services_.directory.workers()));
+}
+
+// Without one, a fault has taken the patch, and the next epoch replaces it.
+std::optional<AttemptFailure> Run::await_shortage_for_copy() {
+  const auto short_one = [this] {
+    return std::ranges::find_if(poll_replies_, &wire::PollReply::lacked_room_for_copy);
+  };
+  changed_.wait_for(Seconds(kTimeoutsToBlame * services_.settings.failure_timeout_s),
+                    [&] { return short_one() != poll_replies_.end() || !worker_group_.lost().empty(); });
+  if (short_one() == poll_replies_.end()) return std::nullopt;
+  probe("low_rank.had_no_room_for_needed_copy");
+  return shortage_of(WorkerId(short_one() - poll_replies_.begin()));
 }
 
 // Until the columns have their tiles, and each shelf is with a holder from which the others can fetch it.

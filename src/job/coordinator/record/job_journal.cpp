@@ -2,11 +2,14 @@
 
 #include "core/runtime/log.hpp"
 #include "job/protocol/guests.hpp"
+#include "scheduler/outcome.hpp"
 
 namespace farsolve::job {
 
+using scheduler::is_running;
+
 JobJournal::JobJournal(const Services& services, pb::Job job) : services_(services), job_(std::move(job)) {
-  if (job_.attempts().empty() || attempt().outcome() != "running") return;
+  if (job_.attempts().empty() || !is_running(attempt())) return;
   entries_ = services.jobs.read_log(job_.id(), epoch()).value();
   // A record that was restored from the store has no log.
   if (entries_.empty()) job_.mutable_attempts()->RemoveLast();
@@ -73,7 +76,7 @@ void JobJournal::save() {
         stored, is_behind ? checkpoint_steps_.at(entries() - 1) : stored.progress().checkpoint_step());
     // A load case that has shared another's passes has no log, so its attempt is saved only with its end.
     if (copied && job_.state() == pb::RUNNING && !has_attempt() && !job_.attempts().empty() &&
-        attempt().outcome() == "running")
+        is_running(attempt()))
       stored.mutable_attempts()->RemoveLast();
     return copied;
   };

@@ -24,7 +24,7 @@ class LostParts {
     if (lost_.empty()) return Wait::over;
     PartRequest request(services_, job_, worker_group_);
     for (Instant got_one_at = look() ? now() : now() - waited; !lost_.empty();) {
-      if (now() - got_one_at > kPatienceWithSenders) return job_ = request.give_up(lost_), Wait::begin_anew;
+      if (request.have_senders_stopped(got_one_at)) return job_ = request.give_up(lost_), Wait::begin_anew;
       request.ask_for(lost_);
       sleep_for(kBetweenLooksForParts);
       if (look()) got_one_at = now();

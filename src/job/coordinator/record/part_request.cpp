@@ -4,9 +4,15 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
+#include "farsolve/senders.pb.h"
 #include "job/coordinator/record/missing_input.hpp"
 
 namespace farsolve::job {
+namespace {
+
+constexpr Seconds kTimeToTell{3};  // longer than a pause
+
+}  // namespace
 
 void PartRequest::update(const std::function<void(pb::Job&)>& edit) {
   const auto change = [&](pb::Job& stored) { return edit(stored), Status(); };
@@ -38,6 +44,24 @@ void PartRequest::ask_for(const std::set<Index>& parts) {
 void PartRequest::withdraw() {
   if (!asked_for_.empty()) update([](pb::Job& stored) { control::stop_taking_parts(stored); });
   asked_for_.clear();
+}
+
+bool PartRequest::have_senders_stopped(Instant& heard_at) const {
+  const Instant asked_at = now();
+  if (asked_at - heard_at <= kPatienceWithSenders) return false;
+  std::vector<Member> workers = services_.directory.workers();
+  std::erase_if(workers, [](const Member& worker) { return !worker.live; });
+  pb::AskHeardOfSenders question;
+  question.set_job_id(job_.id());
+  for_each_index(std::ssize(workers), std::max<Index>(1, std::ssize(workers)), [&](Index i) {
+    const auto reply = services_.rpc.call<pb::HeardOfSenders>(workers[i].address, question, kTimeToTell);
+    const bool has_heard =
+        reply && reply->message.has_parts_silent_s() && reply->message.parts_silent_s() >= 0;
+    if (has_heard && Seconds(reply->message.parts_silent_s()) < asked_at - heard_at)
+      heard_at = asked_at - Seconds(reply->message.parts_silent_s());
+  }).value();
+  if (asked_at - heard_at > kPatienceWithSenders) return true;
+  return probe("solve.waited_for_slow_senders"), false;
 }
 
 pb::Job PartRequest::give_up(const std::set<Index>& parts) {

@@ -6,7 +6,7 @@
 namespace farsolve::job {
 
 inline constexpr Seconds kBetweenLooksForParts{0.2};
-// Without a new part. Then the job is paused, and holds up no other.
+// Without a sign of a part. Then the job is paused, and holds up no other.
 inline constexpr Seconds kPatienceWithSenders{15};
 inline constexpr const char* kWaitingForParts = "Waiting for parts of A that were lost to be sent again.";
 
@@ -20,6 +20,10 @@ class PartRequest {
   // To be repeated while they are missing. It does nothing while the request stands, and names them all.
   void ask_for(const std::set<Index>& parts);
   void withdraw();
+  // Whether no part has been on its way for kPatienceWithSenders. `heard_at` is the latest sign of one that
+  // the caller has. If that is too old, the workers are asked for a later one: a part may take longer on its
+  // line.
+  bool have_senders_stopped(Instant& heard_at) const;
   // Pauses the job, and returns it as it is stored.
   pb::Job give_up(const std::set<Index>& parts);
 

@@ -41,7 +41,7 @@ numeric::FineCopy<E> DistributedCopy::as_remote() {
 
 template <numeric::Entry E>
 std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
-  if (failed_) return std::nullopt;
+  if (failed_ && !is_needed_) return std::nullopt;
   if (const auto turn = preparing_.acquire(); !product_)
     offload(Lane::step, [&] { product_.emplace(analysis_); });
   Matrix<E> x, z;
@@ -52,25 +52,15 @@ std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
                            z.clipped(0, first, z.rows, kMostFineColumns));
   });
   if (!status) {
-    if (time_to_blame_) blame_lost_holder(*time_to_blame_);
+    const bool is_first = !std::exchange(failed_, true);
+    if (is_needed_)
+      throw Failure(error(Code::unavailable, "the fine copy cannot be had: {}", status.error().message));
     probe("low_rank.went_on_without_fine_copy");
-    if (!std::exchange(failed_, true))
-      spdlog::warn("Refining without the fine copy: {}", status.error().message);
+    if (is_first) spdlog::warn("Refining without the fine copy: {}", status.error().message);
     return std::nullopt;
   }
   offload(Lane::step, [&] { z = product_->after<E>(op, z); });
   return z;
-}
-
-void DistributedCopy::blame_lost_holder(Seconds within) {
-  std::vector<WorkerId> all;
-  for (const std::vector<WorkerId>& holders : layout_.holders)
-    all.insert(all.end(), holders.begin(), holders.end());
-  const auto blame = [&] {
-    peers_.await_loss_among(all);
-    throw Failure({Code::unavailable, "a patch of the fine copy was lost with its holders"});
-  };
-  race({blame, [&] { sleep_for(within); }}).value();
 }
 
 bool DistributedCopy::is_fit_to_relay(WorkerId worker) const {

@@ -21,9 +21,9 @@ class DistributedCopy {
   DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis, Index lane = 0,
                   Index turn = 0);
 
-  // A product that fails then throws Failure, if a holder turns out to be lost within that time. So the epoch
-  // ends, and the next one replaces the patch.
-  void fail_on_loss(Seconds within) { time_to_blame_ = within; }
+  // Factors in FP64 cannot judge a matrix without their copy. So a product that fails then throws Failure.
+  void insist() { is_needed_ = true; }
+  bool has_failed() const { return failed_; }
 
   // This must outlive it.
   template <numeric::Entry E>
@@ -34,7 +34,6 @@ class DistributedCopy {
   std::optional<numeric::Matrix<E>> multiply(numeric::Op op, numeric::View<const E> y);
   template <numeric::Entry E>
   void add_tiled_product(numeric::Op op, numeric::View<const E> x, numeric::View<E> z);
-  void blame_lost_holder(Seconds within);
   std::vector<WorkerId> choose_relays(Index count);
   bool is_fit_to_relay(WorkerId worker) const;
   void watch(std::set<WorkerId> workers);
@@ -46,7 +45,7 @@ class DistributedCopy {
   const Index lane_, turn_;
   std::optional<TiledProduct> product_;
   Semaphore preparing_{1};
-  std::optional<Seconds> time_to_blame_;
+  bool is_needed_ = false;
   bool failed_ = false;
   Scope watching_;
 };

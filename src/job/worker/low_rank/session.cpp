@@ -7,6 +7,7 @@
 #include "job/protocol/saved_iterates.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
+#include "scheduler/ladder.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -229,6 +230,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
     fine.emplace(peers_, epoch(),
                  FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size()),
                  *factors_->analysis, request.lane(), request.turn());
+    if (scheduler::is_fp64_rung(factors_->attempt)) fine->insist();
   }
   factors.share_holders(request.turn());
   const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());

@@ -9,6 +9,7 @@
 #include "job/protocol/stated_accuracy.hpp"
 #include "node/api/documents/speeds.hpp"
 #include "node/api/documents/stopping.hpp"
+#include "scheduler/outcome.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -199,7 +200,9 @@ Json estimated_finish_of(const JobView& view) {
 std::string warning_of(const pb::Job& job) {
   if (job.state() == pb::SOLVED || job.state() == pb::FAILED) return job.accuracy().warning();
   for (const pb::Attempt& attempt : job.attempts()) {
-    if (attempt.method() == pb::LOW_RANK && attempt.outcome() == "ill_conditioned") return attempt.detail();
+    if (attempt.method() == pb::LOW_RANK &&
+        scheduler::outcome_of(attempt) == scheduler::Outcome::ill_conditioned)
+      return attempt.detail();
   }
   return "";
 }

@@ -15,6 +15,7 @@
 #include "net/tls/authority.hpp"
 #include "node/api/documents/documents.hpp"
 #include "node/api/documents/resource_meter.hpp"
+#include "scheduler/outcome.hpp"
 #include "store/coding/plan.hpp"
 
 namespace farsolve::node {
@@ -185,8 +186,8 @@ void add_recent_attempts(Page& page, const JobListing& listing) {
   Index most_passes = 0;
   for (const JobView& view : listing.views()) {
     for (const pb::Attempt& attempt : view.job.attempts()) {
-      if (!is_recent(view.job, listing) || attempt.outcome() == "running") continue;
-      ++counts[{attempt.method(), attempt.outcome() == "solved"}];
+      if (!is_recent(view.job, listing) || scheduler::is_running(attempt)) continue;
+      ++counts[{attempt.method(), scheduler::outcome_of(attempt) == scheduler::Outcome::solved}];
       if (view.job.rhs_count() == 1) most_passes = std::max(most_passes, attempt.passes());
     }
   }
