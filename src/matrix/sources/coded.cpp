@@ -1,56 +1,48 @@
 #include "matrix/sources/coded.hpp"
 
-#include <list>
 #include <map>
 #include <mutex>
 
 #include "core/probe.hpp"
+#include "core/runtime/kept_items.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 #include "matrix/sources/slab_source.hpp"
 
 namespace farsolve::matrix {
 namespace {
 
-// The weights of a Sum take a SHA-256 and 32 bytes for each unknown, so a worker keeps the latest few.
-class KnownWeights {
- public:
-  struct Weights {
-    std::tuple<std::string, Index, Dtype> of;
-    std::once_flag is_made = {};
-    std::optional<codec::Identity> identity = {};
-  };
-
-  std::shared_ptr<Weights> find(const codec::Cut& cut) {
-    constexpr Index kMostUnknowns = 500'000, kMostKept = 32;
-    const std::tuple of(cut.key(), cut.n(), cut.dtype());
-    const auto found = std::ranges::find_if(all_, [&](const auto& one) { return one->of == of; });
-    if (found != all_.end()) return all_.splice(all_.begin(), all_, found), all_.front();
-    Index unknowns = cut.n(), count = 1;
-    all_.remove_if([&](const auto& one) {
-      return (unknowns += std::get<1>(one->of)) > kMostUnknowns || ++count > kMostKept;
-    });
-    return all_.emplace_front(new Weights{of});
-  }
-
- private:
-  std::list<std::shared_ptr<Weights>> all_;  // the latest first
+// The weights of a Sum take a SHA-256 for each unknown, so a worker keeps them.
+struct KnownWeights : KeptItems {};
+struct Weights {
+  std::once_flag is_made = {};
+  std::optional<codec::Identity> identity = {};
 };
+
+std::shared_ptr<Weights> weights_of(store::Store& store, const codec::Cut& cut) {
+  constexpr Bytes kBytesPerUnknown = 32;
+  KnownWeights& known = store.companion<KnownWeights>();
+  const std::string key = fmt::format("{} {} {}", cut.n(), int(cut.dtype()), cut.key());
+  if (const auto weights = known.find<Weights>(key)) return weights;
+  return known.add(&store.companion<MemoryLedger>(), key, std::make_shared<Weights>(),
+                   kBytesPerUnknown * cut.n());
+}
 
 class CodedSource final : public SlabSource {
  public:
   CodedSource(store::Store& store, Shape shape, std::shared_ptr<const codec::Cut> cut, Bytes room,
-              FindHolders find_holders, SpareMemory* budget)
+              FindHolders find_holders)
       : SlabSource(std::move(shape), std::move(cut)),
         store_(store),
-        weights_(store.companion<KnownWeights>().find(*this->cut())),
-        room_(budget, room, [this] { kept_.clear(); }),
+        weights_(weights_of(store, *this->cut())),
+        most_kept_(room),
+        room_(&store.companion<MemoryLedger>(), Worth::handy, [this] { kept_.clear(), room_.set_held(0); }),
         find_holders_(std::move(find_holders)) {}
 
   void read_ahead(const Part& part) const override {
     for (const Part& slab : slabs_of(part)) {
       if (const auto here = copy_here(slab)) {
         store_.read_ahead(*here);
-      } else if (!part.holders.empty() && size_of(slab) <= room_.room()) {
+      } else if (!part.holders.empty() && may_keep(size_of(slab))) {
         get(slab, part);
       }
     }
@@ -61,6 +53,8 @@ class CodedSource final : public SlabSource {
     std::call_once(weights_->is_made, [this] { weights_->identity = codec::identity_of(*cut()); });
     return *weights_->identity;
   }
+
+  bool may_keep(Bytes size) const { return size <= std::min(most_kept_ - room_.held(), room_.room()); }
 
   // In any coding.
   std::optional<store::BlockId> copy_here(const Part& slab) const {
@@ -75,7 +69,8 @@ class CodedSource final : public SlabSource {
     const auto kept = kept_.find(slab.index);
     if (kept != kept_.end()) return kept->second;
     const Buffer bytes = fetch(slab, strip);
-    if (!kept_.contains(slab.index) && room_.take(bytes.size())) kept_.emplace(slab.index, bytes);
+    if (!kept_.contains(slab.index) && may_keep(bytes.size()) && room_.take(bytes.size()))
+      kept_.emplace(slab.index, bytes);
     return bytes;
   }
 
@@ -108,8 +103,9 @@ class CodedSource final : public SlabSource {
   }
 
   store::Store& store_;
-  const std::shared_ptr<KnownWeights::Weights> weights_;
-  mutable SpareMemory::Share room_;
+  const std::shared_ptr<Weights> weights_;
+  const Bytes most_kept_;
+  mutable MemoryAccount room_;
   const FindHolders find_holders_;
   mutable std::map<Index, Buffer> kept_;                             // by slab
   mutable std::map<std::pair<Index, Digest>, Digest> latest_names_;  // by slab and content
@@ -121,9 +117,9 @@ class CodedSource final : public SlabSource {
 
 std::shared_ptr<const Source> coded_source(store::Store& store, Shape shape,
                                            std::shared_ptr<const codec::Cut> cut, Bytes room,
-                                           FindHolders find_holders, SpareMemory* budget) {
-  return std::make_shared<CodedSource>(store, std::move(shape), std::move(cut), room, std::move(find_holders),
-                                       budget);
+                                           FindHolders find_holders) {
+  return std::make_shared<CodedSource>(store, std::move(shape), std::move(cut), room,
+                                       std::move(find_holders));
 }
 
 }  // namespace farsolve::matrix
