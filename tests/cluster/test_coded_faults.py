@@ -1,8 +1,11 @@
 """Slabs that are lost before the acknowledgement are sent again, and none is lost after it."""
 
+from pathlib import Path
+
 import pytest
 from common import TAKEN, Example, NewCluster
 
+from farsolve_lab import Cluster, wait_until
 from farsolve_lab.holds import await_coordinator, hold, release
 
 N = 1600  # several strips
@@ -49,3 +52,42 @@ def test_a_load_case_that_has_lost_a_coded_matrix_and_its_cut_takes_them_again_u
     cluster.watch("case", lambda job: "Submit the same A" in (job["reason"] or ""))
     assert cluster.run("submit", other.a, system.b, id="case").code == TAKEN
     cluster.solve(system, id="case")
+
+
+def pair_without(cluster: Cluster, coordinator: str) -> list[str]:
+    """Two workers that hold the same strips, once the second copies are made. Empty until then."""
+    stored = {node.name: b"".join(file.read_bytes() for file in Path(node.data_dir).glob("store/*.segment"))
+              .rstrip(b"\0") for node in cluster.nodes("worker")}
+
+    def shared(one: str, other: str) -> int:
+        own = stored[one]
+        samples = [own[at:at + 64] for at in range(1000, len(own), max(1, len(own) // 12))]
+        return sum(sample in stored[other] for sample in samples if len(set(sample)) > 30)
+
+    def twin_of(name: str) -> str:
+        return max(stored.keys() - {name}, key=lambda other: shared(name, other))
+
+    one = max(stored.keys() - {coordinator, twin_of(coordinator)}, key=lambda name: len(stored[name]))
+    return [one, twin_of(one)] if shared(one, twin_of(one)) > 2 else []
+
+
+def test_a_job_is_not_paused_while_its_lost_slabs_arrive_over_a_slow_line(new_cluster: NewCluster,
+                                                                          example: Example) -> None:
+    cluster, model = new_cluster(workers=8, rtt_ms=2, settings={"defer_parity_from_n": 0}), example("dam", 5000)
+    hold("job", "loading")
+    client = cluster.start("solve", model.a, model.b, id="job", coding="coded", output=model.x)
+    coordinator = await_coordinator("job")
+    pair = wait_until(lambda: pair_without(cluster, coordinator), "the second copies")
+    cluster.local("shape", client_mbit=3)
+    cluster.wipe(*pair)
+    release("job")
+    cluster.restart(*pair)
+
+    def story() -> str:
+        return cluster.run("logs", "job").stdout
+
+    wait_until(lambda: any(words in story() for words in ("still arriving", "Paused")), "the patience to end", 90, 1)
+    cluster.local("shape", client_mbit=0)
+    assert client.wait().code == 0
+    assert "Paused" not in story() and "are not sent again" not in story()
+    model.check()

@@ -83,3 +83,19 @@ def test_a_weakly_held_body_gets_the_patches_again_that_a_site_has_taken_with_it
     holds.release("soft")
     job = cluster.finish("soft", model)
     assert rungs(job) == [("low-rank", "fp32", "too_soft"), ("low-rank", "fp64", "solved")]
+
+
+def test_helpers_do_not_judge_a_weakly_held_body_without_the_patches_of_a_lost_site(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    a, loads = np.load(example("springs-1e-10", N).a), 60
+    x = np.random.default_rng(1).standard_normal((N, loads)) / np.abs(a).max(axis=0)[:, None]
+    model = System.of(scratch, a, a @ x)
+    cluster = new_cluster(workers=8, rtt_ms=2, settings={"batch_bytes": 8 * N * loads // 3})
+    cluster.submit(model, id="soft", method="low-rank")
+    home = cluster.node(cluster.watch("soft", lambda job: job["attempts"])["coordinator"]).site
+    victims = cluster.workers(next(site for site in cluster.sites() if site != home))
+    wait_until(lambda: "Right-hand sides 0 to" in cluster.run("logs", "soft").stdout.partition("in FP64")[2],
+               "the coordinator's own right-hand side", 200, 0.05)
+    cluster.kill(*victims)
+    job = cluster.finish("soft", model)
+    assert rungs(job) == [("low-rank", "fp32", "too_soft"), ("low-rank", "fp64", "solved")]

@@ -11,7 +11,7 @@ from scipy.sparse.linalg import gmres
 from test_held import N, numbers
 
 import farsolve
-from farsolve_lab import Cluster, wait_until
+from farsolve_lab import Cluster, holds, wait_until
 from farsolve_lab.system import Array
 
 pytestmark = pytest.mark.usefixtures("configured")
@@ -170,3 +170,36 @@ def test_a_solved_jobs_matrix_still_multiplies_once_its_factors_are_lost(new_clu
     assert_is_product(np.load(scratch / "y.npy"), a, x)
     with pytest.raises(np.linalg.LinAlgError, match="not determined"):
         job.solve(numbers(500))
+
+
+def test_saved_low_rank_factors_serve_a_product_after_a_restart(new_cluster: NewCluster, example: Example,
+                                                                scratch: Path) -> None:
+    cluster, model = new_cluster(workers=8, rtt_ms=0, settings={"resident_share": 0}), example("dam", 4020)
+    with holds.held("base", "refining"):
+        cluster.submit(model, id="base", keep="1h")
+        cluster.watch("base", lambda job: job.get("phase") == "refining"
+                      and job["checkpoint_step"] == job["steps"])
+    assert cluster.finish("base", model)["attempts"][-1]["method"] == "low-rank"
+    cluster.restart(*cluster.workers())
+    wait_until(lambda: cluster.run("status", "base").code == 0, "the workers to be back")
+    cluster.ask("multiply", model.x, "-o", scratch / "y.npy", matrix_of="base")
+    assert_is_product(np.load(scratch / "y.npy"), np.load(model.a), np.load(model.x))
+
+
+def test_more_matrices_than_their_hosts_have_places_for_are_all_multiplied_and_make_no_job(
+        new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=2, sites=2, rtt_ms=0, settings={"resident_share": 0})
+    client, x, count = farsolve.Client(cluster.config), numbers(60), 20
+    matrices = [numbers(60, 60) + (20 + k) * np.eye(60) for k in range(count)]
+    jobs = [client.submit(a, x, keep="1h") for a in matrices]
+    for job in jobs:
+        job.wait()
+
+    def multiply(k: int) -> None:
+        assert_is_product(jobs[k].multiply(x), matrices[k], x)
+
+    for k in range(count):  # so that idle ones make way
+        multiply(k)
+    with ThreadPoolExecutor(count) as pool:  # and busy ones
+        list(pool.map(multiply, [*range(count)] * 3))
+    assert not [entry for entry in cluster.ask("audit")["entries"] if entry["request"].startswith("DELETE")]

@@ -296,20 +296,6 @@ TEST(LowRankLadder, NeverNarrowsItsTilesToAFewColumns) {
               ElementsAre("0.0003 20", "0.0003 8", "3e-05 8"));
 }
 
-TEST(LowRankLadder, BeginsOnceMoreIfAFaultMayBeWhyTheFactorsOutgrewTheMemory) {
-  pb::Job job = only_low_rank(job_of(4000, 256));
-  const auto runs_out = [&] {
-    auto next = scheduler::next_attempt(job);
-    if (next) next->set_outcome("out_of_memory"), *job.add_attempts() = *next;
-    return next.has_value();
-  };
-  EXPECT_TRUE(runs_out());
-  EXPECT_FALSE(runs_out());
-  job.add_recoveries();
-  EXPECT_TRUE(runs_out());
-  EXPECT_FALSE(runs_out());
-}
-
 TEST(LowRankLadder, EndsSoonAndNeverGoesDenseIfThatIsForbidden) {
   const std::array outcomes{"too_rough", "growth", "inaccurate", "ill_conditioned", "out_of_memory"};
   std::mt19937 random(1);
@@ -407,6 +393,23 @@ TEST(Ladder, TakesTheFp64RungOnceAndThenGoesOnAsIfNothingHadGivenWay) {
               ElementsAre(kFirst, tight, "LOW_RANK FP64 1e-12", "DENSE FP64"));
   EXPECT_THAT(climb_with_fp64({soft, {"checkpoint_lost"}}),
               ElementsAre(kFirst, tight, "LOW_RANK FP64 rounds 1e-12"));
+}
+
+TEST(Ladder, KeepsTheFp64RungIfItsRoundsGaveOtherNumbersWhenTheyRanAgain) {
+  EXPECT_THAT(climb_with_fp64({{"too_soft", 4, 1e10}, {"inaccurate"}}),
+              ElementsAre(kFirst, "LOW_RANK FP64 rounds 1e-12", "LOW_RANK FP64 1e-12"));
+}
+
+TEST(Ladder, BlamesTheMemoryAndNotTheSupportsIfTheFp64RungDidNotFit) {
+  pb::Job job = job_of(50'000);
+  job.set_too_large_for_dense(true);
+  climb_with_fp64(job, {{"too_soft", 4, 1e10}, {"out_of_memory"}, {"ill_conditioned", 30, 1e12}});
+  job.mutable_attempts(1)->set_detail("the factors outgrew the memory of a1");
+  job.mutable_attempts(2)->set_detail("The model may be free to move");
+  for (const std::string& reason :
+       {scheduler::too_large_reason(job), scheduler::exhausted_reason(only_low_rank(job))})
+    EXPECT_THAT(reason,
+                testing::AllOf(HasSubstr("outgrew the memory"), testing::Not(HasSubstr("free to move"))));
 }
 
 TEST(Ladder, TriesTheFp64RungBeforeGoingDenseIfALargeModelLostItsProbe) {

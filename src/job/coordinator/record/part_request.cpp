@@ -61,7 +61,8 @@ bool PartRequest::have_senders_stopped(Instant& heard_at) const {
       heard_at = asked_at - Seconds(reply->message.parts_silent_s());
   }).value();
   if (asked_at - heard_at > kPatienceWithSenders) return true;
-  return probe("solve.waited_for_slow_senders"), false;
+  JobLog{job_.id(), job_.epoch()}.info("The lost parts are still arriving");
+  return false;
 }
 
 pb::Job PartRequest::give_up(const std::set<Index>& parts) {
