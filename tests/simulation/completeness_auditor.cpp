@@ -20,7 +20,7 @@ bool comes_from_refinement(std::string_view outcome) {
 // The slabs are gathered beside the first passes, and this verdict rests on no product.
 bool is_verdict_on_zero_pivot(const pb::Attempt& attempt) {
   const auto verdict = job::doomed(attempt, {.zero_pivot = true});
-  return attempt.outcome() == verdict->outcome && attempt.detail().starts_with(verdict->detail);
+  return scheduler::outcome_of(attempt) == verdict->outcome && attempt.detail().starts_with(verdict->detail);
 }
 
 }  // namespace

@@ -150,7 +150,7 @@ TEST(Ladder, AbandonsAnAttemptOnGrowthThatItsPrecisionCannotBear) {
   growth.max_u = 250;
   EXPECT_FALSE(doomed(low, growth));
   growth.max_multiplier = 1e7;
-  EXPECT_EQ(doomed(low, growth).value().outcome, "growth");
+  EXPECT_EQ(doomed(low, growth).value().outcome, Outcome::growth);
   EXPECT_FALSE(doomed(high, growth));
   growth.max_u = HUGE_VAL;
   EXPECT_FALSE(doomed(high, growth).value().final);
