@@ -1,5 +1,6 @@
 """Slabs that are lost before the acknowledgement are sent again, and none is lost after it."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -73,7 +74,8 @@ def pair_without(cluster: Cluster, coordinator: str) -> list[str]:
 
 def test_a_job_is_not_paused_while_its_lost_slabs_arrive_over_a_slow_line(new_cluster: NewCluster,
                                                                           example: Example) -> None:
-    cluster, model = new_cluster(workers=8, rtt_ms=2, settings={"defer_parity_from_n": 0}), example("dam", 5000)
+    cluster = new_cluster(workers=8, rtt_ms=2, settings={"defer_parity_from_n": 0})
+    model = example("dam", 5000)
     hold("job", "loading")
     client = cluster.start("solve", model.a, model.b, id="job", coding="coded", output=model.x)
     coordinator = await_coordinator("job")
@@ -86,7 +88,7 @@ def test_a_job_is_not_paused_while_its_lost_slabs_arrive_over_a_slow_line(new_cl
     def story() -> str:
         return cluster.run("logs", "job").stdout
 
-    wait_until(lambda: any(words in story() for words in ("still arriving", "Paused")), "the patience to end", 90, 1)
+    wait_until(lambda: re.search("still arriving|Paused", story()), "the patience to end", 90, 1)
     cluster.local("shape", client_mbit=0)
     assert client.wait().code == 0
     assert "Paused" not in story() and "are not sent again" not in story()
