@@ -34,7 +34,7 @@ set_source_files_properties(
   src/numeric/kernels/elimination.cpp src/numeric/kernels/complex_kernels.cpp
   src/numeric/low_rank/skeleton/sketch.cpp src/numeric/low_rank/compression/packed_products.cpp
   src/numeric/low_rank/compression/packing.cpp src/numeric/system/doubled_products.cpp
-  src/numeric/low_rank/fine/digits.cpp src/numeric/low_rank/fine/sketch.cpp
+  src/numeric/low_rank/fine/bundle.cpp src/numeric/low_rank/fine/digits.cpp src/numeric/low_rank/fine/sketch.cpp
   src/numeric/low_rank/fine/interpolation.cpp src/numeric/low_rank/fine/cross_approximation.cpp
   src/numeric/low_rank/cross/survey.cpp src/numeric/low_rank/ordering/untying.cpp
   PROPERTIES COMPILE_OPTIONS -ffp-contract=off SKIP_PRECOMPILE_HEADERS ON)

@@ -71,6 +71,19 @@ void CodedRunReader::take_kept(Request& request) {
   }
 }
 
+// All of them or none, since rows may share a bundle.
+void CodedRunReader::keep(const Request& ahead) {
+  Bytes size = 0;
+  for (const WantedRow& row : ahead.rows) {
+    if (row.runs && kept_.contains(row.position)) return;
+    if (row.runs) size += row.runs->size();
+  }
+  if (size == 0 || !room_to_keep_.take(size)) return;
+  for (const WantedRow& row : ahead.rows) {
+    if (row.runs) kept_.emplace(row.position, Kept{ahead.order, *row.runs});
+  }
+}
+
 // A worker goes through its strips one after another, so their requests are spread over a whole round. That
 // lasts about as long as decoding all of this worker's parts.
 void CodedRunReader::await_company(Index part) {
@@ -141,10 +154,7 @@ void CodedRunReader::serve(const matrix::Part& part) {
       if (!status || request == ahead || request->order.samples > 0 || !request->is_done()) continue;
       queue.expected.erase(strip_of(*request));
     }
-    for (const WantedRow& row : ahead->rows) {
-      if (row.runs && !kept_.contains(row.position) && room_to_keep_.take(row.runs->size()))
-        kept_.emplace(row.position, Kept{ahead->order, *row.runs});
-    }
+    keep(*ahead);
     for (const auto& request : queue.waiting) take_kept(*request);
     queue.waiting.remove_if([](const auto& request) { return request->is_done(); });
   }
@@ -179,7 +189,7 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
   queue.held = std::make_shared<decltype(Queue::held)::element_type>(std::move(tiles));
 }
 
-// As many of the rows as there is memory for.
+// As many of the rows as there is memory for. A request that takes bundles is served whole, or not yet.
 template <numeric::Entry E>
 void CodedRunReader::decode(const matrix::Part& part, const Requests& requests) {
   const matrix::Shape& shape = rows_.shape();
@@ -187,11 +197,19 @@ void CodedRunReader::decode(const matrix::Part& part, const Requests& requests) 
   std::vector<WantedRow*> takers;
   Bytes memory = 0;
   for (const auto& request : requests) {
+    const auto packed_form = [&](const WantedRow& row) {
+      return typename TilePacker<E>::Row{shape.place_of(tiling_.rows[row.position]), row.position,
+                                         &request->order, row.own_tiles};
+    };
+    const bool is_whole = request->order.takes_bundles && !request->rows.empty();
+    if (is_whole && memory > 0 &&
+        memory + std::ssize(request->rows) *
+                     TilePacker<E>::memory_for(places_, packed_form(request->rows[0])) >
+            most_packing_)
+      continue;
     for (WantedRow& row : request->rows) {
-      if (row.runs || memory > most_packing_) continue;
-      packed.push_back(
-          {shape.place_of(tiling_.rows[row.position]), row.position, &request->order, row.own_tiles});
-      memory += TilePacker<E>::memory_for(places_, packed.back());
+      if (row.runs || (memory > most_packing_ && !is_whole)) continue;
+      memory += TilePacker<E>::memory_for(places_, packed.emplace_back(packed_form(row)));
       takers.push_back(&row);
     }
   }

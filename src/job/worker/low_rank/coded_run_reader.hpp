@@ -64,6 +64,7 @@ class CodedRunReader {
 
   Index strip_of(const Request& request) const { return tiling_.block_of(request.rows[0].position); }
   void take_kept(Request& request);
+  void keep(const Request& ahead);
   void serve(const matrix::Part& part);
   void await_company(Index part);
   std::shared_ptr<Request> rows_to_sketch_ahead(Index part);

@@ -119,6 +119,7 @@ class Fetching {
     request.set_tolerance(wanted_.order.tolerance);
     request.set_least_norm(wanted_.order.least_norm);
     request.set_is_terse(!wanted_.order.is_plain);
+    request.set_takes_bundles(wanted_.order.takes_bundles);
     std::vector<Index> positions;
     for (const Part& part : parts) {
       if (is_only_with(reader, part)) request.set_only_here(true);

@@ -22,8 +22,9 @@ Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
   validate(is_sketch_width(request.samples()) && request.whole_size() <= tiling.blocks() &&
                all_below(request.whole(), tiling.blocks()) && std::ranges::is_sorted(request.sketched()),
            "an order is for tiles of the matrix");
-  return {request.samples(),    {request.whole().begin(), request.whole().end()},       request.tolerance(),
-          request.least_norm(), {request.sketched().begin(), request.sketched().end()}, !request.is_terse()};
+  return {request.samples(),      {request.whole().begin(), request.whole().end()},       request.tolerance(),
+          request.least_norm(),   {request.sketched().begin(), request.sketched().end()}, !request.is_terse(),
+          request.takes_bundles()};
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ namespace {
 constexpr std::uint32_t kWidthBits = 7, kRaw = 7;
 // That of a tight run has the sign, and its last five bits count each number's.
 constexpr std::uint32_t kTight = 1U << 31, kMostBits = 31;
+static_assert(kNoRun == kTight);
 // The squares of numbers between these are in range.
 constexpr double kLeast = 0x1p-480, kMost = 0x1p480;
 

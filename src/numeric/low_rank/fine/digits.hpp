@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
 
 #include "core/units.hpp"
@@ -16,6 +17,8 @@ struct Allowance {
 };
 
 inline constexpr Bytes kHeaderSize = 4;
+// No run has this header, so it can mark something else.
+inline constexpr std::uint32_t kNoRun = 1U << 31;
 inline Bytes largest_size(Index numbers) { return kHeaderSize + numbers * Bytes(sizeof(double)); }
 
 // These return the end of the run.

@@ -53,11 +53,16 @@ double RunWriter::least_error(const Order& order, Index height) {
                                    kMostDiagonalError * kLeastDiagonalRow);
 }
 
+digits::Allowance RunWriter::allowance_for(const Order& order, double tolerance, Index samples,
+                                           Index height) {
+  const double of_row = order.least_norm * std::sqrt(double(samples) / double(height));
+  return {kRoundingShare * tolerance * of_row, kRoundingShare * tolerance};
+}
+
 // What is left of tied rows is far smaller than they are, so their own norms say nothing.
 digits::Allowance RunWriter::allowance_for(double tolerance, Index samples) const {
-  const double of_row = order_.least_norm * std::sqrt(double(samples) / double(height_));
-  return {kRoundingShare * tolerance * of_row / magnification_.value_or(1),
-          magnification_ ? 0 : kRoundingShare * tolerance};
+  const digits::Allowance usual = allowance_for(order_, tolerance, samples, height_);
+  return magnification_ ? digits::Allowance{usual.absolute / *magnification_, 0} : usual;
 }
 
 void RunWriter::write(std::span<const double> numbers, digits::Allowance allowance) {
@@ -71,6 +76,12 @@ void RunWriter::write_sketch(std::span<const double> samples) {
 void RunWriter::write_entries(Index tile, std::span<const double> numbers) {
   const double tolerance = tile == strip_ ? std::min(order_.tolerance, kMostDiagonalError) : order_.tolerance;
   write(numbers, allowance_for(tolerance, 1));
+}
+
+Buffer RunWriter::result(std::span<const std::byte> of_bundle) const {
+  const Buffer all = Buffer::allocate(std::ssize(of_bundle) + (end_ - packed_.data()));
+  std::copy(packed_.data(), end_, std::ranges::copy(of_bundle, all.data()).out);
+  return all;
 }
 
 RowPacker::Prepared::Prepared(Order given) : order(std::move(given)) {

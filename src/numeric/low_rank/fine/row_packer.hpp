@@ -20,6 +20,8 @@ struct Order {
   std::vector<Index> sketched = {};
   // As the release before asks: runs are in whole bytes, and a later sketch is not joined to the first.
   bool is_plain = false;
+  // See bundle.hpp. Whoever makes the runs may do without.
+  bool takes_bundles = false;
 
   bool is_first() const { return samples > 0 && sketched.empty(); }
   bool is_further() const { return !sketched.empty() && !is_plain; }  // see Sketcher
@@ -40,10 +42,13 @@ class RunWriter {
 
   // The norm by which any run of entries may err, unless its row is tied.
   static double least_error(const Order& order, Index height);
+  // Of a run of so many samples, or of entries if that is 1. Likewise.
+  static digits::Allowance allowance_for(const Order& order, double tolerance, Index samples, Index height);
 
   void write_sketch(std::span<const double> samples);
   void write_entries(Index tile, std::span<const double> numbers);
-  Buffer result() const { return Buffer::copy_of(packed_.view().substr(0, end_ - packed_.data())); }
+  // After what stands for the sketches, if those are in a bundle.
+  Buffer result(std::span<const std::byte> of_bundle = {}) const;
 
  private:
   digits::Allowance allowance_for(double tolerance, Index samples) const;

@@ -68,6 +68,7 @@ StripCompressor<E>::StripCompressor(const Analysis& analysis, Index strip, Accur
                               ? keeper_.fine()
                               : of_terms(accuracy_beside_any(tiling_.blocks(), accuracy));
   order_ = order_for(accuracy.samples, finest);
+  order_.takes_bundles = accuracy.samples > 0 && !accuracy.is_fp64();  // terms would lose the last bits
   for (Index column = 0; round_ == Round::rows && column < tiling_.blocks(); ++column)
     order_.whole.push_back(column);
 }
@@ -100,14 +101,10 @@ template <Entry E>
 void StripCompressor<E>::begin_round(std::vector<Buffer> rows) {
   require(std::ssize(rows) == height_ && !done(), "a round has all the rows");
   rows_ = std::move(rows);
-  for (TileState& tile : tiles_) tile.sketch_runs.assign(order_.samples > 0 ? height_ : 0, nullptr);
+  sketches_ = {order_, tiling_.blocks(), height_};
   for (Index row = 0; row < height_; ++row) {
     const std::byte *at = rows_[row].data(), *const end = at + rows_[row].size();
-    for (Index column = 0; order_.samples > 0 && column < tiling_.blocks(); ++column) {
-      if (order_.sketches(column))
-        tiles_[column].sketch_runs[row] =
-            std::exchange(at, digits::skip(at, order_.samples * kRealsIn<E>, end));
-    }
+    if (order_.samples > 0) at = sketches_.take(row, at, end);
     for (const auto list :
          {std::span(&strip_, order_.is_first()), std::span<const Index>(order_.whole), own_tiles(row)}) {
       for (const Index column : list) {
@@ -151,21 +148,14 @@ Matrix<E> StripCompressor<E>::read_skeleton(Index column) const {
 
 template <Entry E>
 void StripCompressor<E>::read_sketch(Index column) {
-  constexpr Index kRowsAtOnce = 16;
   TileState& tile = tiles_[column];
   // Further samples take the place of the first ones' probes, and end with those.
   const Index before = std::max<Index>(0, first_samples_ - kProbes), samples = before + order_.samples;
-  const Matrix<E> padded = Sketcher::padded<E>(height_, samples), rows(samples, kRowsAtOnce);
+  const Matrix<E> padded = Sketcher::padded<E>(height_, samples), rows(samples, height_);
   const View<E> sketch = padded.row_range(0, height_);
-  for (Index top = 0; top < height_; top += kRowsAtOnce) {
-    const Index count = std::min(kRowsAtOnce, height_ - top);
-    for (Index i = 0; i < count; ++i) {
-      if (before > 0)
-        digits::read(tile.first_sketch_runs[top + i], numbers_of<E>(rows.row_range(0, first_samples_), i));
-      digits::read(tile.sketch_runs[top + i], numbers_of<E>(rows.row_range(before, samples), i));
-    }
-    transpose<E>(rows.col_range(0, count), sketch.row_range(top, top + count));
-  }
+  if (before > 0) first_sketches_.read(column, rows.row_range(0, first_samples_));
+  sketches_.read(column, rows.row_range(before, samples));
+  transpose_into<E>(rows, sketch);
   untying_.apply<E>(Op::plain, first_, sketch);
   const CrossGoal goal = keeper_.goal(height_, tiling_.width(column));
   tile.interpolation = {sketch, goal.allowed_error, goal.most_terms};
@@ -243,11 +233,9 @@ bool StripCompressor<E>::want_wider_sketches() {
   if (!are_many && double(saved_by(samples)) < worth) return false;
 
   for (const auto& [column, rank] : open) {
-    if (!is_widened(rank, samples)) continue;
-    order_.sketched.push_back(column);
-    tiles_[column].first_sketch_runs = std::move(tiles_[column].sketch_runs);
+    if (is_widened(rank, samples)) order_.sketched.push_back(column);
   }
-  first_rows_ = std::move(rows_);
+  first_rows_ = std::move(rows_), first_sketches_ = std::move(sketches_);
   first_samples_ = std::exchange(order_.samples, samples - order_.samples + kProbes);
   has_widened_many_ = are_many;
   return true;
@@ -288,7 +276,7 @@ void StripCompressor<E>::want_rows() {
 template <Entry E>
 void StripCompressor<E>::forgo_further_samples() {
   require(order_.is_further(), "further samples were wanted");
-  first_rows_.clear(), first_samples_ = 0, has_widened_many_ = false;
+  first_rows_.clear(), first_sketches_ = {}, first_samples_ = 0, has_widened_many_ = false;
   want_rows();
   round_ = Round::rows;
 }
@@ -296,7 +284,7 @@ void StripCompressor<E>::forgo_further_samples() {
 template <Entry E>
 void StripCompressor<E>::end_round() {
   if (round_ == Round::sketches && want_wider_sketches()) return;
-  rows_.clear(), first_rows_.clear();
+  rows_.clear(), first_rows_.clear(), sketches_ = first_sketches_ = {};
   if (round_ == Round::sketches) want_rows();
   round_ = round_ == Round::sketches ? Round::rows : Round::none;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "numeric/low_rank/fine/bundle.hpp"
 #include "numeric/low_rank/fine/interpolation.hpp"
-#include "numeric/low_rank/fine/row_packer.hpp"
 #include "numeric/low_rank/fine/tile_keeper.hpp"
 
 namespace farsolve::numeric::low_rank {
@@ -66,8 +66,7 @@ class StripCompressor {
     Interpolation<E> interpolation;
     bool from_skeleton = false;
     Index foreseen_rank = 0;
-    std::vector<const std::byte*> sketch_runs, runs;  // by row, in this round
-    std::vector<const std::byte*> first_sketch_runs;  // while it is widened
+    std::vector<const std::byte*> runs;  // by row, in this round
   };
 
   bool want_wider_sketches();
@@ -85,7 +84,8 @@ class StripCompressor {
   Order order_;
   std::vector<std::vector<Index>> own_tiles_;  // by row
   std::vector<Buffer> rows_, first_rows_;
-  Index first_samples_ = 0;  // if sketches are widened
+  SketchRuns<E> sketches_, first_sketches_;  // in those
+  Index first_samples_ = 0;                  // if sketches are widened
   bool has_widened_many_ = false;
   std::vector<TileState> tiles_;
   std::optional<Index> foreseen_entries_;

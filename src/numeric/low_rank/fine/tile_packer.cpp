@@ -1,7 +1,10 @@
 #include "numeric/low_rank/fine/tile_packer.hpp"
 
+#include <map>
+
 #include "core/vectorize.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
+#include "numeric/low_rank/fine/bundle.hpp"
 #include "numeric/low_rank/fine/lanes.hpp"
 
 namespace farsolve::numeric::low_rank {
@@ -331,7 +334,8 @@ void TilePacker<E>::sketch_torn(const Sketches& sketches) const {
 }
 
 template <Entry E>
-Buffer TilePacker<E>::write(Index i, const Sketches* sketches, Index member) const {
+Buffer TilePacker<E>::write(Index i, const Sketches* sketches, Index member,
+                            std::span<const std::byte> of_bundle) const {
   const Row& row = rows_[i];
   RunWriter writer(places_.analysis, *row.order, row.position, row.own_tiles, kRealsIn<E>);
   std::vector<E> samples(row.order->samples);
@@ -346,7 +350,32 @@ Buffer TilePacker<E>::write(Index i, const Sketches* sketches, Index member) con
   }
   for (const Index tile : writer.tiles())
     writer.write_entries(tile, as_reals(std::span(entries_.data + starts_(tile, i), tiling_.width(tile))));
-  return writer.result();
+  return writer.result(of_bundle);
+}
+
+template <Entry E>
+void TilePacker<E>::write_bundles(const Sketches& sketches, std::vector<Buffer>& packed) const {
+  std::map<std::pair<const Order*, Index>, std::map<Index, Index>> bundles;  // their members, by position
+  for (Index member = 0; member < std::ssize(sketches.members); ++member) {
+    const Row& row = rows_[sketches.members[member]];
+    if (row.order->takes_bundles && !places_.analysis.untying.magnification_at(row.position))
+      bundles[{row.order, tiling_.block_of(row.position)}][row.position] = member;
+  }
+  for (const auto& [key, by_position] : bundles) {
+    if (std::ssize(by_position) < kFewestBundled) continue;
+    std::vector<Index> positions, members;
+    for (const auto& [position, member] : by_position)
+      positions.push_back(position), members.push_back(member);
+    BundleWriter<E> writer(tiling_, *key.first, positions);
+    for (Index tile = 0; tile < tiling_.blocks(); ++tile) {
+      if (sketches.slots[tile] < 0) continue;
+      for (Index k = 0; const Index member : members)
+        writer.set(k++, sketches.samples_of(member / kTogether, tile) + member % kTogether, kTogether);
+      writer.end_tile();
+    }
+    for (Index k = 0; const Index member : members)
+      packed[sketches.members[member]] = write(sketches.members[member], nullptr, 0, writer.bytes_of(k++));
+  }
 }
 
 template <Entry E>
@@ -354,7 +383,11 @@ std::vector<Buffer> TilePacker<E>::result() && {
   std::vector<Buffer> packed(rows_.size());
   for (const Sketches& sketches : sketches_) {
     sketch_torn(sketches);
-    for (Index member = 0; const Index i : sketches.members) packed[i] = write(i, &sketches, member++);
+    write_bundles(sketches, packed);
+    for (Index member = 0; const Index i : sketches.members) {
+      if (packed[i].empty()) packed[i] = write(i, &sketches, member);
+      ++member;
+    }
   }
   for (Index i = 0; i < std::ssize(rows_); ++i) {
     if (rows_[i].order->samples == 0) packed[i] = write(i, nullptr, 0);

@@ -44,7 +44,8 @@ struct NearTile {
 
 // Makes a RowPacker's runs from rows that come a few columns at a time, as a coded strip's do. It holds only
 // the runs, and never the rows. A row's bytes depend on nothing but the row, its order, and how its columns
-// came. They may differ from a RowPacker's in the sketches' rounding.
+// came. They may differ from a RowPacker's in the sketches' rounding. If an order takes bundles, the untied
+// rows of each strip that point to that very order make one, and their bytes depend on each other too.
 template <Entry E>
 class TilePacker {
  public:
@@ -106,7 +107,9 @@ class TilePacker {
   void sketch(const Sketches& sketches, std::span<const Index> columns, std::span<const Piece> pieces,
               View<const E> entries, std::span<const double> factors) const;
   void sketch_torn(const Sketches& sketches) const;
-  Buffer write(Index row, const Sketches* sketches, Index member) const;
+  void write_bundles(const Sketches& sketches, std::vector<Buffer>& packed) const;
+  Buffer write(Index row, const Sketches* sketches, Index member,
+               std::span<const std::byte> of_bundle = {}) const;
 
   const ColumnPlaces& places_;
   const Tiling& tiling_;
