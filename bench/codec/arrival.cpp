@@ -102,7 +102,8 @@ class SlabsInMemory final : public matrix::SlabSource {
   std::map<Index, std::vector<Buffer>> slabs_;
 };
 
-// By strip: the clusters in which a sample of it is largest, beside the other strips' samples.
+// By strip: the clusters in which a sample of it is largest, beside the other strips' samples, and those of
+// the diagonal, which a sample may miss.
 std::vector<std::vector<Index>> near_clusters(const Matrix& a, const codec::Cut& cut) {
   const auto sample_of = [](const codec::Order& order, Index cluster) {
     std::vector<Index> some;
@@ -120,11 +121,18 @@ std::vector<std::vector<Index>> near_clusters(const Matrix& a, const codec::Cut&
     const double largest = *std::max_element(sizes.column(cluster), sizes.column(cluster) + sizes.rows);
     for (Index strip = 0; strip < sizes.rows; ++strip) sizes(strip, cluster) /= largest + 1e-300;
   });
+  std::vector<Index> cluster_of(cut.n());
+  for (Index cluster = 0; cluster < sizes.cols; ++cluster) {
+    for (const Index column : cut.cols().cluster(cluster)) cluster_of[column] = cluster;
+  }
   std::vector<std::vector<Index>> near(sizes.rows, std::vector<Index>(sizes.cols));
   for (Index strip = 0; strip < sizes.rows; ++strip) {
     std::iota(near[strip].begin(), near[strip].end(), 0);
     std::ranges::sort(near[strip], std::greater{}, [&](Index cluster) { return sizes(strip, cluster); });
     near[strip].resize(std::min(kNearTiles, sizes.cols));
+    for (const Index row : cut.rows().cluster(strip)) {
+      if (std::ranges::count(near[strip], cluster_of[row]) == 0) near[strip].push_back(cluster_of[row]);
+    }
   }
   return near;
 }
