@@ -11,6 +11,7 @@
 #include "codec/encoder.hpp"
 #include "codec/order/ordering.hpp"
 #include "codec/slabs/slab.hpp"
+#include "core/idle_buffers.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/event_loop.hpp"
 #include "job/worker/low_rank/coded_run_reader.hpp"
@@ -276,15 +277,19 @@ void run(const Matrix& a, const Options& options) {
   fmt::print("block {} of {} has {} rows in {} strips\n", block, tiling.blocks(), tiling.width(block),
              parts.size());
   const matrix::Rows rows(source, parts, 1);
+  const auto idle_buffers = keep_idle_buffers(kGiB);
+  populate(Buffer::allocate(kGiB));
   EventLoop loop;
   block_on(loop, [&] {
     if (!options.only_rounds)
       time_surveys<E>(rows.others({parts.begin(), parts.begin() + std::min<Index>(3, std::ssize(parts))}),
                       analysis);
     for (const Index samples : options.samples) {
-      const Accuracy accuracy{
-          .samples = samples > 0 ? samples : samples_for(options.fine_tolerance, numeric::kRealsIn<E> == 2),
-          .fine_tolerance = options.fine_tolerance};
+      const Accuracy accuracy{.samples = samples > 0
+                                             ? samples
+                                             : samples_for(options.fine_tolerance, numeric::kRealsIn<E> == 2,
+                                                           /*in_bundles=*/true),
+                              .fine_tolerance = options.fine_tolerance};
       time_rounds<E>(rows, analysis, block, accuracy, options.memory_mb * kMiB * std::ssize(parts));
     }
   });

@@ -124,7 +124,8 @@ void Compression::plan(const Settings& settings, const pb::Job& job, pb::Attempt
   if (settings.fine_copy > 1 && !has_own_copy)
     attempt.set_fine_tolerance(settings.fine_copy == 2 ? kNineDigits : kSixDigits);
   if (job.n() >= settings.sketch_from_n)
-    attempt.set_samples(samples_for(attempt.fine_tolerance(), attempt.dtype() == pb::COMPLEX128));
+    attempt.set_samples(
+        samples_for(attempt.fine_tolerance(), attempt.dtype() == pb::COMPLEX128, job.matrix().has_coding()));
 }
 
 std::optional<AttemptFailure> Compression::run(const Tiling& tiling, bool needed) {

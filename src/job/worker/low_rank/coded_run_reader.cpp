@@ -12,6 +12,26 @@ constexpr Bytes kMemoryPerPacking = 8;
 constexpr Seconds kLongestWait{2.5};
 constexpr double kRoundsOfPatience = 2;
 
+// Small buffers come from the heap, whose pages are fresh. Large ones were touched during the upload.
+class Arena {
+ public:
+  template <numeric::Entry E>
+  numeric::Matrix<E> keep(const numeric::Matrix<E>& matrix) {
+    const Bytes size = round_up(matrix.buffer().size(), kAlignment);
+    if (size == 0 || size > kChunk / 4) return matrix;
+    if (size > rest_.size()) rest_ = Buffer::allocate(kChunk);
+    std::copy_n(matrix.buffer().data(), matrix.buffer().size(), rest_.data());
+    const Buffer own = rest_.slice(0, matrix.buffer().size());
+    rest_ = rest_.slice(size, rest_.size() - size);
+    return {own, matrix.rows, matrix.cols};
+  }
+
+ private:
+  static constexpr Bytes kChunk = 256 * kKiB, kAlignment = 64;
+
+  Buffer rest_;
+};
+
 }  // namespace
 
 bool CodedRunReader::Request::is_done() const {
@@ -167,6 +187,7 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
     });
   }
   HeldTiles<E> tiles;
+  Arena arena;
   Bytes size = 0;
   const Bytes room = queue.is_too_large ? -1 : room_for_tiles();
   bool has_terms = false;
@@ -176,7 +197,8 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
     size += tile.u.buffer().size() + tile.v.buffer().size() +
             tile.entries.rows * tile.entries.cols * Bytes(sizeof(E));
     if (size > room) return tiles.clear();
-    HeldTile<E>& one = tiles.emplace_back(HeldTile<E>{first_col, tile, {}});
+    HeldTile<E>& one =
+        tiles.emplace_back(HeldTile<E>{first_col, {{}, arena.keep(tile.u), arena.keep(tile.v)}, {}});
     if (tile.entries.data) one.tile.entries = one.entries = numeric::Matrix<E>::copy_of(tile.entries);
   });
   if (has_terms) probe("low_rank.runs_from_coded_factors");

@@ -88,6 +88,7 @@ class NearTiles::Assembly {
   void take(const matrix::Piece& piece) {
     move_to(piece.first_col);
     if (piece.factors) return take_terms(piece);
+    if (std::ranges::all_of(piece.numbers, [](double number) { return number == 0; })) return;
     if (piece.rows == height_ && piece.part == codec::Part::whole) {
       const auto entries = reinterpret_cast<const E*>(piece.numbers.data());
       return visit_(piece.first_col, {.entries = {entries, piece.cols, height_, piece.cols}});

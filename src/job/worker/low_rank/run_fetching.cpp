@@ -20,11 +20,15 @@ constexpr double kLateFactor = 3;
 // pause.
 constexpr double kBytesPerSecondOfPatience = 800e6;
 constexpr Seconds kMostPatience{2.5};
-// A twin makes a coded strip's runs from its factors, in well under a pause.
-constexpr Seconds kPatienceIfCoded{0.3};
-// All its readers are asked at once, and one busy machine would hold up every block that it has rows of.
-// Among fewer workers, each reads many strips in turn, and a twin has no time to spare.
-constexpr Lateness::Rule kLateIfCoded[]{{4, 1.3, Seconds(0.5)}};
+// A twin must first go through a coded strip's factors, which makes it late for its own askers. So a reader
+// gets this many times as long as its share takes to decode, within the same bound (journal/4902).
+constexpr double kDecodingsOfPatience = 2;
+constexpr Seconds kLeastPatienceIfCoded{0.3};
+// All its readers are asked at once, and one busy machine would hold up every block that it has rows of. It
+// is late once three in four have answered, and it has had so many times as long and that patience. Among
+// fewer workers, each reads many strips in turn, and a twin has no time to spare.
+constexpr double kLateIfCoded = 1.3;
+constexpr Seconds kLeastMargin{0.5};
 constexpr Index kFewestToShareReading = 32;
 
 bool may_pass(const Error& failure) {
@@ -38,14 +42,17 @@ class Fetching {
       : peers_(peers),
         wanted_(wanted),
         take_(take),
-        patience_(shape.is_coded() ? kPatienceIfCoded
-                                   : std::clamp(Seconds(double(shape.n * shape.row_size() / peers.size()) /
-                                                        kBytesPerSecondOfPatience),
-                                                kQuiet, kMostPatience)),
+        patience_(shape.is_coded()
+                      ? std::clamp(kDecodingsOfPatience * time_to_decode(shape, shape.n / peers.size()),
+                                   kLeastPatienceIfCoded, kMostPatience)
+                      : std::clamp(Seconds(double(shape.n * shape.row_size() / peers.size()) /
+                                           kBytesPerSecondOfPatience),
+                                   kQuiet, kMostPatience)),
         slack_(2 * patience_ + 4 * time_to_decode(shape, shape.n / peers.size() + shape.rows.largest())),
-        lateness_(
-            std::max(calls, kLateIfCoded[0].calls_per_open),
-            shape.is_coded() && peers.size() >= kFewestToShareReading ? kLateIfCoded : Lateness::Rules()),
+        look_(shape.is_coded() ? kQuiet : std::max(kQuiet, patience_ / 2)),
+        rule_{4, kLateIfCoded, std::max(patience_, kLeastMargin)},
+        lateness_(std::max(calls, rule_.calls_per_open),
+                  {&rule_, shape.is_coded() && peers.size() >= kFewestToShareReading}),
         open_(calls) {}
 
   struct Part {
@@ -73,9 +80,8 @@ class Fetching {
       changed.wait([] { return false; });
     };
     const auto ask_others = [&] {
-      const Seconds look = std::max(kQuiet, patience_ / 2);
-      while (!changed.wait_for(has_copies ? look : kUntilDone, [&] { return failed || is_late(); }))
-        peers_.probe(reader, look);
+      while (!changed.wait_for(has_copies ? look_ : kUntilDone, [&] { return failed || is_late(); }))
+        peers_.probe(reader, look_);
       if (!failed) probe("low_rank.asked_other_copy_for_runs");
       const Status status =
           for_each_index(std::ssize(parts), kCallsInFlight, [&](Index i) { from_others(parts[i]); });
@@ -143,6 +149,8 @@ class Fetching {
   const Seconds patience_;
   const Seconds
       slack_;  // a reader of a coded matrix waits for other compressors, and decodes its other parts
+  const Seconds look_;
+  const Lateness::Rule rule_;
   Lateness lateness_;
   Index open_, answers_ = 0;
   Seconds waited_{};

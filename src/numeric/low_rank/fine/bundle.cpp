@@ -19,6 +19,7 @@ constexpr Index kVectors = 4, kTogether = 4 * kVectors;
 constexpr double kShareOfEach = 0.7;
 // Of the most that a sketch can have. Beyond that, the rest takes fewer bytes than its terms.
 constexpr double kMostTerms = 2.0 / 3;
+constexpr Index kLeastBits = 3;  // of a number
 
 constexpr std::array<std::uint32_t, 2> kOfLaterRow{digits::kNoRun, 0};
 
@@ -58,6 +59,20 @@ FARSOLVE_VECTORIZED void find_squares(const double* rows, Index length, double* 
   std::memcpy(squares, sums, sizeof sums);
 }
 
+// With a rest, a term pays only if it takes fewer bits than it takes off the rest's numbers. Noise has none
+// that do. `left` has the rest's squares, by the number of terms.
+Index cheapest_terms(std::span<const double> left, double allowed, Index rows, Index samples) {
+  const auto half_bits = [&](Index terms) {
+    return 2 * kLeastBits + std::clamp(std::ilogb(left[terms] / allowed), 0, 128);
+  };
+  std::pair<Index, Index> best{rows * samples * half_bits(0), 0};
+  for (Index terms = 1, of_terms = 0; terms < std::ssize(left); ++terms) {
+    of_terms += (rows + samples) * half_bits(terms - 1);
+    best = std::min(best, {of_terms + rows * samples * half_bits(terms), terms});
+  }
+  return best.second;
+}
+
 template <class Integer>
 Integer next(const std::byte*& at) {
   Integer value;
@@ -85,7 +100,8 @@ BundleWriter<E>::BundleWriter(const Tiling& tiling, const Order& order, std::spa
       samples_(order.samples),
       allowance_(RunWriter::allowance_for(order, order.tolerance, order.samples,
                                           tiling.width(tiling.block_of(positions[0])))),
-      rest_(Matrix<double>::zeros(kTogether * samples_ * kRealsIn<E>, ceil_div(rows_, kTogether))),
+      sketch_(Matrix<double>::zeros(kTogether * samples_ * kRealsIn<E>, ceil_div(rows_, kTogether))),
+      rest_(sketch_.rows, sketch_.cols),
       left_(rows_, Index(kMostTerms * double(std::min(rows_, samples_)))),
       right_(samples_, left_.cols),
       squares_(rest_.cols * kTogether) {
@@ -96,11 +112,20 @@ BundleWriter<E>::BundleWriter(const Tiling& tiling, const Order& order, std::spa
 
 template <Entry E>
 void BundleWriter<E>::set(Index row, const E* samples, Index stride) {
-  double* to = &rest_(row % kTogether, row / kTogether);
+  double* to = &sketch_(row % kTogether, row / kTogether);
   for (Index k = 0; k < samples_; ++k) {
     for (const double number : as_reals(std::span(samples + k * stride, 1)))
       *std::exchange(to, to + kTogether) = number;
   }
+}
+
+// Returns the sketch's square.
+template <Entry E>
+double BundleWriter<E>::begin_terms() {
+  std::copy_n(sketch_.data, sketch_.rows * sketch_.cols, rest_.data);
+  for (Index group = 0; group < rest_.cols; ++group)
+    find_squares(rest_.column(group), samples_ * kRealsIn<E>, &squares_[group * kTogether]);
+  return std::accumulate(squares_.begin(), squares_.end(), 0.0);
 }
 
 // A step of Gram-Schmidt, with the longest row. Returns the square of what is left.
@@ -134,16 +159,19 @@ void BundleWriter<E>::write(std::span<const double> numbers, double error) {
 template <Entry E>
 void BundleWriter<E>::end_tile() {
   const Index length = samples_ * kRealsIn<E>;
-  for (Index group = 0; group < rest_.cols; ++group)
-    find_squares(rest_.column(group), length, &squares_[group * kTogether]);
-  double square = std::accumulate(squares_.begin(), squares_.end(), 0.0);
+  const double square = begin_terms();
   const bool is_finite = std::isfinite(square);
   const double error = kShareOfEach * std::max(allowance_.absolute * std::sqrt(double(rows_)),
                                                is_finite ? allowance_.relative * std::sqrt(square) : 0);
-  Index terms = 0;
-  while (is_finite && terms < left_.cols && square > error * error && std::isnormal(square))
-    square = take_term(terms++);
-  const bool has_rest = !(square <= error * error);
+  std::vector<double> left{square};  // by the number of terms
+  while (std::ssize(left) <= left_.cols && left.back() > error * error && std::isnormal(left.back()))
+    left.push_back(take_term(std::ssize(left) - 1));
+  const bool has_rest = !(left.back() <= error * error);
+  const Index terms = has_rest ? cheapest_terms(left, error * error, rows_, samples_) : std::ssize(left) - 1;
+  if (terms + 1 < std::ssize(left)) {
+    begin_terms();
+    for (Index term = 0; term < terms; ++term) take_term(term);
+  }
   append(bytes_, size_, Count(terms)), append(bytes_, size_, std::uint8_t(has_rest));
   const double each = error / std::sqrt(double(2 * std::max<Index>(terms, 1)));
   for (Index term = 0; term < terms; ++term) {

@@ -25,12 +25,13 @@ class BundleWriter {
   std::span<const std::byte> bytes_of(Index row) const;
 
  private:
+  double begin_terms();
   double take_term(Index term);
   void write(std::span<const double> numbers, double error);
 
   const Index rows_, samples_;
-  const digits::Allowance allowance_;  // of one row
-  const Matrix<double> rest_;          // of the sketch, a few rows at a time
+  const digits::Allowance allowance_;   // of one row
+  const Matrix<double> sketch_, rest_;  // a column for every few rows
   const Matrix<E> left_, right_;
   std::vector<double> squares_;  // of the rest's rows
   std::vector<std::byte> bytes_;

@@ -9,13 +9,14 @@ namespace farsolve::numeric::low_rank {
 // The tolerances of a fine copy with which refinement usually needs three exact passes, and two.
 inline constexpr double kSixDigits = 3e-7, kNineDigits = 1e-9;
 // The width of a sketch that makes the bytes of both rounds least: nine in ten tiles then need no more. A
-// complex matrix usually has waves, and so higher ranks.
-inline constexpr Index samples_for(double fine_tolerance, bool is_complex = false) {
+// complex matrix usually has waves, and so higher ranks. In bundles, spare samples cost few bytes, and save
+// most strips the round of further ones (journal/4901).
+inline constexpr Index samples_for(double fine_tolerance, bool is_complex = false, bool in_bundles = false) {
   return (fine_tolerance == 0                 ? 40
           : fine_tolerance < kNineDigits / 10 ? 144
           : fine_tolerance < kSixDigits       ? 96
                                               : 56) +
-         (is_complex ? 32 : 0);
+         (is_complex || (in_bundles && fine_tolerance >= kSixDigits) ? 32 : 0);
 }
 // A row's error in a product with the fine copy, to which all of its tiles add.
 inline constexpr double kErrorPerTolerance = 10;

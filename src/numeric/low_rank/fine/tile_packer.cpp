@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/probe.hpp"
 #include "core/vectorize.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/low_rank/fine/bundle.hpp"
@@ -366,6 +367,7 @@ void TilePacker<E>::write_bundles(const Sketches& sketches, std::vector<Buffer>&
     std::vector<Index> positions, members;
     for (const auto& [position, member] : by_position)
       positions.push_back(position), members.push_back(member);
+    probe("low_rank.bundled_sketches");
     BundleWriter<E> writer(tiling_, *key.first, positions);
     for (Index tile = 0; tile < tiling_.blocks(); ++tile) {
       if (sketches.slots[tile] < 0) continue;

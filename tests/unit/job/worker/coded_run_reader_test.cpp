@@ -13,6 +13,7 @@ constexpr Index kOrder = 240, kBlocks = 6, kPartRows = 60;
 constexpr Seconds kDecoding{1};
 constexpr Bytes kTooLittleToHold = 540 * kKiB;  // a part, but enough for all its runs
 const Order kFirst{16, {}, 1e-9, 1}, kLast{0, {1, 4}, 1e-9, 1};
+const Order kBundled{.samples = 16, .tolerance = 1e-9, .least_norm = 1, .takes_bundles = true};
 
 codec::Order shuffled(std::uint64_t seed) {
   return codec::Order::of(examples::Noise(seed).permutation(kOrder),
@@ -145,13 +146,25 @@ TEST_F(CodedRunReaderTest, DoesNotWaitLongForACompressorThatNeverAsks) {
 }
 
 TEST_F(CodedRunReaderTest, GivesTheSameBytesInLittleMemoryOrAlone) {
-  for (const Order& order : {kFirst, kLast}) {
+  for (const Order& order : {kFirst, kBundled, kLast}) {
     std::vector<std::string> together;
     with_reader(kGiB, [&] { together = ask_all(order, {}); });
     with_reader(kGiB, [&] { EXPECT_EQ(ask_all(order, 10 * kDecoding), together); });
     with_reader(64 * kKiB, [&] { EXPECT_EQ(ask_all(order, {}), together); });
     EXPECT_GT(source_->decodings, 2);
   }
+}
+
+TEST_F(CodedRunReaderTest, GivesTwoCompressorsOfOneStripTheSameBundle) {
+  std::string alone, first, second;
+  with_reader(kGiB, [&] {
+    alone = ask(1, kBundled);
+    EXPECT_LT(alone.size(), ask(1, kFirst).size());
+  });
+  with_reader(kGiB,
+              [&] { side_by_side([&] { first = ask(1, kBundled); }, [&] { second = ask(1, kBundled); }); });
+  EXPECT_EQ(first, alone);
+  EXPECT_EQ(second, alone);
 }
 
 TEST_F(CodedRunReaderTest, ARequestThatIsGivenUpCostsTheOthersNothing) {
