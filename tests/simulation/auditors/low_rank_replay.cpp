@@ -1,7 +1,10 @@
 #include "tests/simulation/auditors/low_rank_replay.hpp"
 
+#include <numeric>
+
 #include "matrix/sources/shape.hpp"
 #include "numeric/low_rank/block_column.hpp"
+#include "numeric/low_rank/fine/tile_packer.hpp"
 #include "numeric/low_rank/reference.hpp"
 #include "tests/models/tabulated.hpp"
 #include "tests/simulation/auditors/special_scales.hpp"
@@ -26,6 +29,38 @@ LocalModel model_of(numeric::RowBlock<E> a) {
   return model;
 }
 
+// The rows that a block has in one part of a coded matrix share a bundle.
+template <numeric::Entry E>
+std::vector<Strip> strips_from_bundles(numeric::RowBlock<E> a, const matrix::Shape& shape,
+                                       const Analysis& analysis, const Accuracy& accuracy) {
+  const Tiling& tiling = analysis.tiling;
+  const ColumnPlaces places(analysis, [](Index) { return 0; });
+  std::vector<Index> columns(a.n);
+  std::iota(columns.begin(), columns.end(), 0);
+  std::vector<Strip> strips;
+  for (Index strip = 0; strip < tiling.blocks(); ++strip) {
+    StripCompressor<E> compressor(analysis, strip, accuracy);
+    for (; !compressor.done(); compressor.end_round()) {
+      std::map<Index, std::vector<typename TilePacker<E>::Row>> by_part;
+      for (Index i = 0; i < tiling.width(strip); ++i) {
+        const Index position = tiling.starts[strip] + i, row = tiling.rows[position];
+        by_part[shape.part_of(row)].push_back({row, position, &compressor.order(), compressor.own_tiles(i)});
+      }
+      std::vector<Buffer> runs(tiling.width(strip));
+      for (const auto& [part, rows] : by_part) {
+        TilePacker<E> packer(places, rows);
+        packer.add(columns, {.entries = {a.row(0).data(), a.n, a.n, a.n}});
+        for (Index k = 0; const Buffer& packed : std::move(packer).result())
+          runs[rows[k++].position - tiling.starts[strip]] = packed;
+      }
+      compressor.begin_round(std::move(runs));
+      for (Index column = 0; column < tiling.blocks(); ++column) compressor.work(column);
+    }
+    strips.push_back(std::move(compressor).result());
+  }
+  return strips;
+}
+
 }  // namespace
 
 LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt, bool rounds,
@@ -34,10 +69,8 @@ LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt, b
   job::with_entry(dtype_, [&]<class E>(E) {
     const numeric::RowBlock<E> rows{system.a.as<const E>().data(), system.n, system.n};
     auto a = LocalMatrix<E>::of(rows);
-    if (cut) {
-      const matrix::Shape shape = matrix::Shape({}, *cut).grown_to(system.n);
-      for (Index part = 0; part < shape.parts(); ++part) a.strips.push_back(shape.rows_of(part));
-    }
+    const auto shape = cut ? std::optional(matrix::Shape({}, *cut).grown_to(system.n)) : std::nullopt;
+    for (Index part = 0; shape && part < shape->parts(); ++part) a.strips.push_back(shape->rows_of(part));
     if (const auto crossed =
             attempt.cross() ? analyse<E>(model_of(rows), attempt.panel_width()) : std::nullopt) {
       tiling_ = std::make_shared<Tiling>(crossed->tiling);
@@ -50,7 +83,10 @@ LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt, b
     has_strays_ = analysis.has_strays;
     if (accuracy_.is_fp64()) lift(a, analysis);
     tiling_ = std::make_shared<Tiling>(analysis.tiling);
-    columns_ = compress_all(a, analysis, accuracy_);
+    columns_ =
+        shape
+            ? LocalCopy<E>(a, analysis, strips_from_bundles(rows, *shape, analysis, accuracy_)).take_columns()
+            : compress_all(a, analysis, accuracy_);
   });
   origin_ = origin_of(*tiling_);
   if (rounds) tiling_ = std::make_shared<Tiling>(rounds_.emplace(attempt, *tiling_, columns_).root());

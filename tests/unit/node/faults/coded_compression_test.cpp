@@ -1,4 +1,5 @@
 // Compressing a coded matrix, each of whose strips has rows of most blocks.
+#include "core/probe.hpp"
 #include "farsolve/compression.pb.h"
 #include "tests/simulation/coded_matrix.hpp"
 #include "tests/unit/node/cluster.hpp"
@@ -9,7 +10,8 @@ namespace {
 constexpr Index kOrder = 640;
 
 // Returns x. `when_asked` sees each request for runs that goes to a worker other than the coordinator.
-std::string solve(const std::function<void(world::Node& reader, const job::wire::ReadRuns&)>& when_asked) {
+std::string solve(Index width,
+                  const std::function<void(world::Node& reader, const job::wire::ReadRuns&)>& when_asked) {
   Cluster cluster(1);
   cluster.settings.sketch_from_n = 0;
   System system("job", kOrder, 1, "dam");
@@ -19,7 +21,7 @@ std::string solve(const std::function<void(world::Node& reader, const job::wire:
                                       simulation::CodedMatrix::random_cut("job", kOrder, pb::FLOAT64, 16, 5));
   coded.name_in(system.submission);
   system.submission.options.set_method(pb::LOW_RANK);
-  system.submission.options.set_panel_width(32);
+  system.submission.options.set_panel_width(width);
   std::string x;
   cluster.run([&] {
     cluster.upload("a1", system).value();
@@ -54,16 +56,26 @@ std::string solve(const std::function<void(world::Node& reader, const job::wire:
   return x;
 }
 
-TEST(CodedCompression, GivesTheSameBitsIfAReaderDiesInEitherRound) {
-  const std::string calm = solve([](world::Node&, const job::wire::ReadRuns&) {});
+void expect_the_same_bits_if_a_reader_dies(Index width) {
+  const std::string calm = solve(width, [](world::Node&, const job::wire::ReadRuns&) {});
   for (const bool while_sketching : {true, false}) {
     bool has_died = false;
-    const std::string x = solve([&](world::Node& reader, const job::wire::ReadRuns& request) {
+    const std::string x = solve(width, [&](world::Node& reader, const job::wire::ReadRuns& request) {
       if ((request.samples() > 0) == while_sketching && !std::exchange(has_died, true)) reader.crash();
     });
     EXPECT_TRUE(has_died);
     EXPECT_TRUE(x == calm);
   }
+}
+
+TEST(CodedCompression, GivesTheSameBitsIfAReaderDiesInEitherRound) {
+  expect_the_same_bits_if_a_reader_dies(32);
+}
+
+TEST(CodedCompression, DoesSoIfMostSketchesComeInBundles) {
+  const Index before = probe_counts()["low_rank.bundled_sketches"];
+  expect_the_same_bits_if_a_reader_dies(160);
+  EXPECT_GT(probe_counts()["low_rank.bundled_sketches"], before);
 }
 
 }  // namespace
