@@ -11,6 +11,7 @@
 #include "codec/encoder.hpp"
 #include "codec/order/ordering.hpp"
 #include "codec/slabs/slab.hpp"
+#include "core/idle_buffers.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/event_loop.hpp"
 #include "job/worker/low_rank/coded_run_reader.hpp"
@@ -102,7 +103,8 @@ class SlabsInMemory final : public matrix::SlabSource {
   std::map<Index, std::vector<Buffer>> slabs_;
 };
 
-// By strip: the clusters in which a sample of it is largest, beside the other strips' samples.
+// By strip: the clusters in which a sample of it is largest, beside the other strips' samples, and those of
+// the diagonal, which a sample may miss.
 std::vector<std::vector<Index>> near_clusters(const Matrix& a, const codec::Cut& cut) {
   const auto sample_of = [](const codec::Order& order, Index cluster) {
     std::vector<Index> some;
@@ -120,11 +122,18 @@ std::vector<std::vector<Index>> near_clusters(const Matrix& a, const codec::Cut&
     const double largest = *std::max_element(sizes.column(cluster), sizes.column(cluster) + sizes.rows);
     for (Index strip = 0; strip < sizes.rows; ++strip) sizes(strip, cluster) /= largest + 1e-300;
   });
+  std::vector<Index> cluster_of(cut.n());
+  for (Index cluster = 0; cluster < sizes.cols; ++cluster) {
+    for (const Index column : cut.cols().cluster(cluster)) cluster_of[column] = cluster;
+  }
   std::vector<std::vector<Index>> near(sizes.rows, std::vector<Index>(sizes.cols));
   for (Index strip = 0; strip < sizes.rows; ++strip) {
     std::iota(near[strip].begin(), near[strip].end(), 0);
     std::ranges::sort(near[strip], std::greater{}, [&](Index cluster) { return sizes(strip, cluster); });
     near[strip].resize(std::min(kNearTiles, sizes.cols));
+    for (const Index row : cut.rows().cluster(strip)) {
+      if (std::ranges::count(near[strip], cluster_of[row]) == 0) near[strip].push_back(cluster_of[row]);
+    }
   }
   return near;
 }
@@ -268,15 +277,19 @@ void run(const Matrix& a, const Options& options) {
   fmt::print("block {} of {} has {} rows in {} strips\n", block, tiling.blocks(), tiling.width(block),
              parts.size());
   const matrix::Rows rows(source, parts, 1);
+  const auto idle_buffers = keep_idle_buffers(kGiB);
+  populate(Buffer::allocate(kGiB));
   EventLoop loop;
   block_on(loop, [&] {
     if (!options.only_rounds)
       time_surveys<E>(rows.others({parts.begin(), parts.begin() + std::min<Index>(3, std::ssize(parts))}),
                       analysis);
     for (const Index samples : options.samples) {
-      const Accuracy accuracy{
-          .samples = samples > 0 ? samples : samples_for(options.fine_tolerance, numeric::kRealsIn<E> == 2),
-          .fine_tolerance = options.fine_tolerance};
+      const Accuracy accuracy{.samples = samples > 0
+                                             ? samples
+                                             : samples_for(options.fine_tolerance, numeric::kRealsIn<E> == 2,
+                                                           /*in_bundles=*/true),
+                              .fine_tolerance = options.fine_tolerance};
       time_rounds<E>(rows, analysis, block, accuracy, options.memory_mb * kMiB * std::ssize(parts));
     }
   });
