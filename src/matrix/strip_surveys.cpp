@@ -1,6 +1,7 @@
 #include "matrix/strip_surveys.hpp"
 
 #include "core/probe.hpp"
+#include "core/runtime/log.hpp"
 #include "core/runtime/traffic_class.hpp"
 #include "matrix/part_scales.hpp"
 #include "matrix/sources/coded.hpp"
@@ -13,6 +14,7 @@ namespace {
 constexpr Bytes kBytesOfCut = 22, kBytesOfSurvey = 16, kBytesOfSlabRow = 32, kBytesOfStrip = kKiB;
 // A survey is a hundred short tasks in a row, and a whole job may wait for it.
 constexpr Lane kLane = Lane::step;
+constexpr Seconds kWorthExplaining{1};
 
 }  // namespace
 
@@ -107,7 +109,16 @@ std::shared_ptr<const StripSurvey> StripSurveys::of(const Rows& rows, const Part
   Strip& strip = kept ? *kept : passing;
   strip.is_wanted = true, strip.wanted.notify();
   const auto turn = strip.turn.acquire();
+  const Instant began = now();
+  const Index noted = std::ssize(strip.slabs);
   const auto earlier = strip.survey, survey = make(strip, rows, part);
+  if (const Seconds took = now() - began; took > kWorthExplaining) {
+    spdlog::info(
+        "Strip {} of {} was surveyed only now, in {:.1f} s. {} of its {} slabs had been measured. Holders: "
+        "{}",
+        part.index, rows.shape().bucket, took.count(), noted, blocks_of(part).size(),
+        fmt::join(part.holders, ", "));
+  }
   probe(survey != earlier ? "survey.decoded_strip" : "survey.spared_decoding");
   return survey;
 }

@@ -57,7 +57,7 @@ void TeamJobs::count(const Event& event) {
 
 TeamJobs::Outcome TeamJobs::solve() {
   node::Submission submission = submission_of(kMatrix, system_);
-  submission.matrix_parts = system_.part_digests;
+  submission.matrix_parts = system_.part_digests, submission.options = options;
   const auto open = [&](node::Worker& worker) {
     return worker.uploads().create(kMatrix, submission.shape, {}, {}, {}, {.rereadable = true, .run = kRun});
   };

@@ -24,6 +24,7 @@ class TeamJobs {
   Outcome load_case();
   // The worker that the client talks to.
   const world::Node& entrance() const { return *cluster_.workers()[1]; }
+  pb::JobOptions options;  // of the matrix's job
   // Hears of every request and reply between workers.
   std::function<void(const Event&, const std::string& type)> watcher;
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "core/probe.hpp"
 #include "tests/simulation/team_jobs.hpp"
 
 namespace farsolve::simulation {
@@ -63,6 +64,41 @@ TEST(Team, IsAllThatAnUploadsEpochCallsUnlessItIsAQuarterOfTheCluster) {
       const auto requests = jobs.solve().requests;
       EXPECT_EQ(requests.at("Fence") > kTeam + 1, workers <= 4 * kTeam);
       EXPECT_LE(requests.at("PrepareLowRank"), kTeam + 1);
+    });
+  }
+}
+
+TEST(Team, OfManyWorkersMovesEachFineTileOnceAndBeforeTheLastStrip) {
+  for (const bool loses_a_gatherer : {false, true}) {
+    spdlog::set_level(spdlog::level::info);
+    Scenario scenario = TeamJobs::scenario(1, 64);
+    scenario.settings.defer_parity_from_n = kMaxOrder;
+    scenario.settings.sketch_from_n = 0, scenario.settings.fine_copy = 3;
+    Cluster cluster(scenario);
+    cluster.world().run([&] {
+      TeamJobs jobs(cluster, dam());
+      const auto before = probe_counts();
+      const auto passes = [&](const std::string& path) {
+        return probe_counts()[path] - (before.contains(path) ? before.at(path) : 0);
+      };
+      jobs.options.set_panel_width(64), jobs.options.set_method(pb::LOW_RANK);
+      bool has_crashed = !loses_a_gatherer;
+      jobs.watcher = [&](const Event& event, const std::string& type) {
+        if (type == "GatherPatch" && event.from != event.to && event.to != jobs.entrance().name() &&
+            !std::exchange(has_crashed, true))
+          cluster.world().node(event.to).crash();
+      };
+      const TeamJobs::Outcome outcome = jobs.solve();
+      EXPECT_TRUE(has_crashed);
+      EXPECT_EQ(outcome.job.attempts_size(), 1);
+      EXPECT_GT(passes("low_rank.gathered_fine_tiles_ahead"), 0);
+      EXPECT_GT(passes("low_rank.multiplied_patch"), 0);
+      EXPECT_EQ(passes("low_rank.went_on_without_fine_copy"), 0);
+      if (!loses_a_gatherer) {
+        EXPECT_LE(outcome.requests.at("GetFineTiles"), passes("low_rank.gathered_fine_tiles_ahead"));
+      }
+      cluster.on_event({});
+      cluster.world().shut_down();
     });
   }
 }

@@ -72,6 +72,7 @@ class SessionRequests::Handlers {
   }
   static std::string span_name(const wire::SurveyModel&) { return "find neighbours"; }
   static std::string span_name(const wire::SumPatches&) { return "add up patches"; }
+  static std::string span_name(const wire::GatherPatch&) { return "gather a patch"; }
   static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
   static std::string span_name(const wire::MultiplyPatch&) { return "multiply by a patch"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
@@ -255,6 +256,9 @@ class SessionRequests::Handlers {
     });
     serve_bytes<wire::GetFineTiles>(
         [](Session& session, const auto& request, const Buffer&) { return session.fine_tiles(request); });
+    serve_bytes<wire::GatherPatch>([](Session& session, const auto& request, const Buffer&) {
+      return session.patches().gather(request), Buffer();
+    });
     serve_bytes<wire::FillPatch>(
         [](Session& session, const auto& request, const Buffer&) { return session.fill(request), Buffer(); });
     serve_bytes<wire::KeepSlice>([](Session& session, const auto& request, const Buffer& x) {

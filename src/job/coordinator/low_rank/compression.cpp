@@ -1,11 +1,11 @@
 #include "job/coordinator/low_rank/compression.hpp"
 
 #include <numeric>
+#include <ranges>
 
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
-#include "job/coordinator/low_rank/fine_placement.hpp"
 #include "job/protocol/decoding_time.hpp"
 #include "numeric/low_rank/fine/strip.hpp"
 #include "scheduler/ladder.hpp"
@@ -33,8 +33,8 @@ constexpr double kLeastRoom = 0.5;
 // worth only so small a part of their memory (journal/4341).
 constexpr Index kWorkersForThirdHolder = 48;
 constexpr Bytes kMemoryPerThreeCopies = 24;
-// So many mostly wait during the skeleton rounds. Each patch's first holder is then filled beside those, if
-// it has ample memory, so that the first product need not wait for it.
+// So many mostly wait for the last strips, and during the skeleton rounds. The patches' tiles move meanwhile,
+// if their holders have ample memory (journal/4903).
 constexpr Index kWorkersIdleInRounds = 48;
 constexpr Bytes kMemoryPerEarlyPatch = 12;
 // Of the time after which a job that waits for lost patches would be restarted.
@@ -83,6 +83,17 @@ Index fine_copies(const Settings& settings, const WorkerGroup& worker_group, con
   Bytes memory = 0;
   for (const Member& member : worker_group.members()) memory += member.memory;
   return worker_group.size() >= kWorkersForThirdHolder && 3 * size <= memory / kMemoryPerThreeCopies ? 3 : 2;
+}
+
+wire::FillPatch request_to_fill(Epoch epoch, const FineLayout& layout, Index patch, const Holders& sources) {
+  wire::FillPatch request;
+  request.set_epoch(epoch);
+  *request.mutable_layout() = layout.encode();
+  request.mutable_layout()->clear_holders();
+  request.set_patch(patch);
+  for (const Index strip : layout.strips_of(patch))
+    assign(request.add_sources()->mutable_workers(), sources[strip]);
+  return request;
 }
 
 // What the rounds of the strips that were just compressed took: the median, and the most.
@@ -145,6 +156,8 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, bool needed
         scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, holder, holders_[strip][0]); });
     }
     scope_.spawn([this, &tiling] { hedge_late_strips(tiling); });
+    if (!fine_layout_ && worker_group_.size() >= kWorkersIdleInRounds)
+      scope_.spawn([this] { gather_patches(); });
   }
   const auto share = [&] { return double(entries_) / double(tiling.n() * tiling.n()); };
   const auto is_too_large = [&] {
@@ -339,18 +352,54 @@ void Compression::await_failure() {
   throw Failure(*failure_);
 }
 
+// Of the strips that are made. Nothing if one has no fine tiles.
+std::optional<FineSize> Compression::fine_size() const {
+  FineSize size{};
+  for (const auto& [strip, made] : made_) {
+    if (!(made.fine_tolerance() > 0)) return std::nullopt;
+    size.bytes += made.fine_bytes();
+    size.tolerance = std::max(size.tolerance, made.fine_tolerance());
+  }
+  if (!made_.empty()) size.bytes += size.bytes / std::ssize(made_) * Index(holders_.size() - made_.size());
+  size.copies = fine_copies(services_.settings, worker_group_, job_journal_.attempt(),
+                            std::max(size.bytes, job_journal_.attempt().fine_bytes()));
+  return size;
+}
+
+// The copy's tolerance is not known before the last strip, so these workers do not hold their patches yet.
+void Compression::gather_patches() {
+  changed_.wait([this] { return 2 * made_.size() >= holders_.size(); });
+  const std::optional<FineSize> size = fine_size();
+  if (!size || fine_layout_) return;
+  const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
+  foreseen_layout_ = lay_out_fine_copy(worker_slots, holders_, *size);
+  deal_patches(worker_slots, holders_, size->copies, worker_group_.self(), *foreseen_layout_);
+  for (Index patch = 0; patch < foreseen_layout_->patches(); ++patch) {
+    wire::GatherPatch request;
+    request.set_epoch(job_journal_.epoch());
+    *request.mutable_patch() = request_to_fill(job_journal_.epoch(), *foreseen_layout_, patch, holders_);
+    for (const WorkerId holder : foreseen_layout_->holders[patch]) {
+      const auto is_free = [this, holder] {
+        return std::ranges::none_of(std::views::iota(Index(0), std::ssize(holders_)), [&](Index strip) {
+          return holders_[strip][0] == holder && !made_.contains(strip);
+        });
+      };
+      if (size->bytes / foreseen_layout_->patches() * kMemoryPerEarlyPatch >
+          worker_group_.members()[holder].memory)
+        continue;
+      scope_.spawn([=, this] {
+        changed_.wait(is_free), std::ignore = worker_group_.call<wire::Done>(holder, request);
+      });
+    }
+  }
+}
+
 // Whatever fails of this only leaves refinement to the exact passes. Those cannot stand in for the FP64
 // rung's copy, so that is made again even if nothing is left of it.
 void Compression::place_fine_copy(const Tiling& tiling) {
   const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
-  FineSize size{};
-  for (const auto& [strip, made] : made_) {
-    if (!(made.fine_tolerance() > 0)) return;
-    size.bytes += made.fine_bytes();
-    size.tolerance = std::max(size.tolerance, made.fine_tolerance());
-  }
-  size.copies = fine_copies(services_.settings, worker_group_, job_journal_.attempt(),
-                            std::max(size.bytes, job_journal_.attempt().fine_bytes()));
+  if (!fine_size()) return;
+  const FineSize size = *fine_size();
   if (!fine_layout_ && made_.empty()) {
     const pb::Attempt& attempt = job_journal_.attempt();
     if (!scheduler::is_fp64_rung(attempt) || attempt.fine_bytes() == 0) return;
@@ -358,7 +407,9 @@ void Compression::place_fine_copy(const Tiling& tiling) {
                                      {attempt.fine_bytes(), attempt.fine_tolerance(), size.copies});
   }
   if (!fine_layout_) {
-    fine_layout_ = lay_out_fine_copy(worker_slots, holders_, size);
+    fine_layout_ = foreseen_layout_ ? *foreseen_layout_ : lay_out_fine_copy(worker_slots, holders_, size);
+    fine_layout_->tolerance = size.tolerance;
+    fine_layout_->holders.assign(fine_layout_->patches(), {});
     job_journal_.attempt().set_fine_bytes(size.bytes);
     JobLog{job_journal_.job().id(), job_journal_.epoch()}.info(
         "The fine copy takes {:.1f} MB at a tolerance of {:.0e}, in {} x {} patches",
@@ -383,22 +434,18 @@ void Compression::place_fine_copy(const Tiling& tiling) {
       scope_.spawn([=, this] { std::ignore = worker_group_.call<wire::MadeStrip>(holder, request); });
     }
   }
+  for (Index patch = 0; foreseen_layout_ && patch < foreseen_layout_->patches(); ++patch) {
+    const std::vector<WorkerId>& gatherers = foreseen_layout_->holders[patch];
+    if (std::ranges::none_of(gatherers, [this](WorkerId one) { return worker_group_.is_lost(one); }))
+      fine_layout_->holders[patch] = gatherers;
+  }
   deal_patches(worker_slots, sources, size.copies, worker_group_.self(), *fine_layout_);
   for (const Index patch : empty) {
-    wire::FillPatch request;
-    request.set_epoch(job_journal_.epoch());
-    *request.mutable_layout() = fine_layout_->encode();
-    request.mutable_layout()->clear_holders();
-    request.set_patch(patch);
-    for (const Index strip : fine_layout_->strips_of(patch))
-      assign(request.add_sources()->mutable_workers(), sources[strip]);
+    const wire::FillPatch request = request_to_fill(job_journal_.epoch(), *fine_layout_, patch, sources);
     if (made_.empty()) being_replaced_[patch] = std::ssize(fine_layout_->holders[patch]);
     for (const WorkerId holder : fine_layout_->holders[patch])
-      scope_.spawn([=, this, is_first = holder == fine_layout_->holders[patch][0],
-                    size = size.bytes / fine_layout_->patches()] {
-        const bool goes_ahead = is_first && !made_.empty() && worker_group_.size() >= kWorkersIdleInRounds &&
-                                size * kMemoryPerEarlyPatch <= worker_group_.members()[holder].memory;
-        changed_.wait([&] { return fills_patches_ || goes_ahead; });
+      scope_.spawn([=, this] {
+        changed_.wait([this] { return fills_patches_; });
         const auto filled = worker_group_.call<wire::Done>(holder, request);
         being_replaced_[patch] = filled ? 0 : being_replaced_[patch] - 1;
         changed_.notify();

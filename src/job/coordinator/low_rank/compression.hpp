@@ -1,5 +1,6 @@
 #pragma once
 
+#include "job/coordinator/low_rank/fine_placement.hpp"
 #include "job/coordinator/low_rank/plan.hpp"
 #include "job/passes/distributed_matrix.hpp"
 #include "job/protocol/attempt_failure.hpp"
@@ -52,6 +53,8 @@ class Compression {
   void make_strip(const Tiling& tiling, Index strip, WorkerId holder, WorkerId compressor);
   void hedge_late_strips(const Tiling& tiling);
   void note(Index strip, const wire::MadeStrip& made);
+  std::optional<FineSize> fine_size() const;
+  void gather_patches();
   void place_fine_copy(const Tiling& tiling);
 
   const Services& services_;
@@ -70,7 +73,7 @@ class Compression {
   bool fills_patches_ = false;
   std::map<Index, Index> being_replaced_;  // by lost patch: the holders that may yet be the first to fill it
   std::optional<Error> failure_;
-  std::optional<FineLayout> fine_layout_;
+  std::optional<FineLayout> foreseen_layout_, fine_layout_;
   Signal changed_;
   Scope scope_;
 };

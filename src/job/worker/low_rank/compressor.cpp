@@ -303,11 +303,15 @@ Buffer Compressor::fine_tiles(const wire::GetFineTiles& request) {
   const Index strip = request.strip();
   changed_.wait([&] { return tasks_.contains(strip); });
   validate(all_below(request.columns(), factors_.tiling().blocks()), "a column is in the matrix");
-  if (factors_.strips.contains(strip) && !factors_.fine.strips.contains(strip))
-    probe("low_rank.made_fine_tiles_again");
-  compress(strip, Purpose::fine);
+  if (request.only_if_made()) {
+    await_strip(strip);
+  } else {
+    if (factors_.strips.contains(strip) && !factors_.fine.strips.contains(strip))
+      probe("low_rank.made_fine_tiles_again");
+    compress(strip, Purpose::fine);
+  }
   if (!factors_.fine.strips.contains(strip))
-    throw Failure(error(Code::not_found, "strip {} has too few digits for fine tiles", strip));
+    throw Failure(error(Code::not_found, "this worker has no fine tiles of strip {}", strip));
   std::vector<Buffer> pieces;
   for (const Index column : request.columns())
     pieces.push_back(factors_.fine.strips.at(strip)[column].bytes());

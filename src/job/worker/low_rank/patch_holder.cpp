@@ -20,7 +20,46 @@ constexpr Index kWorkPerTurn = 100'000'000, kColumnsPerDecoding = 12;
 // Among many callers, a patch is decoded no faster than this, so that its holder has time for its other work.
 constexpr double kMostDecodedBytesPerS = 1e9;
 
+wire::GetFineTiles request_for(Epoch epoch, Index strip, std::span<const Index> columns) {
+  wire::GetFineTiles wanted;
+  wanted.set_epoch(epoch);
+  wanted.set_strip(strip);
+  assign(wanted.mutable_columns(), columns);
+  return wanted;
+}
+
 }  // namespace
+
+// All are asked at once, since nobody knows which strips will be the last.
+void PatchHolder::gather(const wire::GatherPatch& request) {
+  const FineLayout layout =
+      FineLayout::decode(request.patch().layout(), factors_.tiling().blocks(), peers_.size());
+  const Index number = request.patch().patch();
+  validate(is_below(number, layout.patches()), "a patch is in its layout");
+  const std::vector<Index> strips = layout.strips_of(number);
+  const Holders sources = decode_holders(request.patch().sources(), peers_.size());
+  validate(sources.size() == strips.size() && std::ranges::none_of(sources, &std::vector<WorkerId>::empty),
+           "each strip of a patch has its source");
+  if (begun_.contains(number) || gathered_.contains(number)) return;
+  const auto forget = [&fine = factors_.fine](const Gathered* some) {
+    fine.filling -= some->size, delete some;
+  };
+  Gathered& gathered = *(gathered_[number] = {new Gathered{layout.columns_of(number)}, forget});
+  const auto fetch = [&, keep = gathered_.at(number)](Index turn) {
+    const Index i = (turn + peers_.self()) % std::ssize(strips);
+    wire::GetFineTiles wanted = request_for(request.epoch(), strips[i], gathered.columns);
+    wanted.set_only_if_made(true);
+    const auto reply = peers_.call_revocably<wire::Done>(sources[i][0], wanted);
+    if (!reply || begun_.contains(number) ||
+        !factors_.has_spare_room(reply->payload.size(), services_.directory.self().memory))
+      return;
+    gathered.strips[strips[i]] = reply->payload;
+    gathered.size += reply->payload.size(), factors_.fine.filling += reply->payload.size();
+  };
+  race({[&] { for_each_index(std::ssize(strips), std::ssize(strips), fetch).value(); },
+        [&] { changed_.wait([&] { return begun_.contains(number); }); }})
+      .value();
+}
 
 void PatchHolder::fill(const wire::FillPatch& request, const std::function<void()>& give_way) {
   const Tiling& tiling = factors_.tiling();
@@ -36,18 +75,24 @@ void PatchHolder::fill(const wire::FillPatch& request, const std::function<void(
   layout.holders.clear();
   fine.layout = layout;
 
+  std::map<Index, Buffer> at_hand;
+  if (const auto early = gathered_.extract(number); early && early.mapped()->columns == patch.columns) {
+    at_hand = std::move(early.mapped()->strips);
+    fine.filling -= std::exchange(early.mapped()->size, 0);
+  }
+  changed_.notify();
+
   std::vector<std::vector<Buffer>> fetched(patch.strips.size());
   Bytes size = 0;
   const std::shared_ptr<void> counted(nullptr, [&](void*) { fine.filling -= size; });
   for_each_index(std::ssize(fetched), kStripsInFlight, [&](Index turn) {
     const Index i = (turn + peers_.self()) % std::ssize(fetched);
-    give_way();
-    wire::GetFineTiles wanted;
-    wanted.set_epoch(request.epoch());
-    wanted.set_strip(patch.strips[i]);
-    assign(wanted.mutable_columns(), patch.columns);
+    const auto known = at_hand.find(patch.strips[i]);
+    known == at_hand.end() ? give_way() : probe("low_rank.gathered_fine_tiles_ahead");
+    const wire::GetFineTiles wanted = request_for(request.epoch(), patch.strips[i], patch.columns);
     const auto ask = [&](WorkerId source) { return peers_.call<wire::Done>(source, wanted)->payload; };
-    const Buffer joined = peers_.ask_any(sources[i], kPatience, ask).value();
+    const Buffer joined =
+        known == at_hand.end() ? peers_.ask_any(sources[i], kPatience, ask).value() : known->second;
     fetched[i] = split_buffers(joined, std::ssize(patch.columns));
     size += joined.size(), fine.filling += joined.size();
     if (!factors_.has_spare_room(0, services_.directory.self().memory))

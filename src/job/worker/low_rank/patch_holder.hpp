@@ -17,9 +17,17 @@ class PatchHolder {
   // The worker must have the analysis.
   // It calls `give_way`, which may wait, before each transfer.
   void fill(const wire::FillPatch& request, const std::function<void()>& give_way);
+  // Until `fill` takes over. What it cannot get is left to that.
+  void gather(const wire::GatherPatch& request);
   Buffer multiply(const wire::MultiplyPatch& request);
 
  private:
+  struct Gathered {
+    std::vector<Index> columns;
+    std::map<Index, Buffer> strips;  // their tiles, joined
+    Bytes size = 0;
+  };
+
   // The requests that wait for one patch share a pass over it.
   struct Batch {
     std::vector<Buffer> packed;    // each one's x
@@ -43,6 +51,7 @@ class PatchHolder {
   const Services& services_;
   Peers& peers_;
   Factors& factors_;
+  std::map<Index, std::shared_ptr<Gathered>> gathered_;                         // by patch
   std::set<Index> begun_, ended_;                                               // the patches' filling
   std::map<std::pair<const Patch*, bool>, std::weak_ptr<Batch>> open_batches_;  // by patch and adjoint
   std::map<Index, std::pair<WorkerId, Instant>> last_passes_;  // by patch: for whom, and when it began
