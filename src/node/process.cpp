@@ -26,7 +26,6 @@
 #include "core/runtime/watchdog.hpp"
 #include "diagnostics/examiner.hpp"
 #include "job/worker/session/held_factors.hpp"
-#include "job/worker/session/process_memory.hpp"
 #include "matrix/models/sandboxed.hpp"
 #include "net/hello.hpp"
 #include "net/paths/router.hpp"
@@ -36,7 +35,6 @@
 #include "node/api/api.hpp"
 #include "numeric/kernels/kernel_choice.hpp"
 #include "numeric/kernels/split_product.hpp"
-#include "scheduler/memory_model.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -48,7 +46,7 @@ constexpr Seconds kRestAfterDeadDisk{10};
 // What uploads at full speed may take beside the parts that arrive: those on their way out, and those that
 // wait for the disk.
 constexpr Bytes kRoomForUploads = 368 * kMiB;
-// What a worker takes beside cached factors while it runs no job.
+// What a worker takes beside its ledger while it runs no job.
 constexpr Bytes kIdleMemory = 128 * kMiB;
 
 void check_certificate(const NodeConfig& config) {
@@ -100,25 +98,8 @@ Bytes size_of_process(bool thorough) {
   return anonymous_memory() + matrix::sandboxed_memory();
 }
 
-bool outgrows(Bytes limit) {
-  limit -= matrix::sandboxed_memory();
-  if (anonymous_memory() <= limit) return false;
-  release_idle_buffers();
-  ::malloc_trim(0);
-  return anonymous_memory() > limit;
-}
-
-bool leaves_uploads_short(const job::Worker& solver, const Member& self) {
-  bool running = false;
-  Bytes held = 0;
-  solver.inspect([&](const job::HeldFactors& factors, Epoch) {
-    running = running || factors.in_use;
-    held += factors.in_use ? std::max(factors.memory_while_factoring(), factors.memory_while_refining())
-                           : factors.memory_at_rest();
-  });
-  return held + (running ? scheduler::kFixedWorkingMemory : kIdleMemory) + intake_memory(self) +
-             kRoomForUploads >
-         self.memory;
+bool leaves_uploads_short(const MemoryLedger& ledger, const Member& self) {
+  return ledger.planned() + kIdleMemory + intake_memory(self) + kRoomForUploads > self.memory;
 }
 
 // Returns the kernels' speed.
@@ -173,7 +154,7 @@ class RealWorker {
         loop, config.api_address, net::tls::Context::for_api(config.tls),
         [this](const HttpRequest& request) { return api_.handle(request); }, config.settings.threads,
         intake_memory(worker_.members().self()) / 2);
-    memory_is_short = [this] { return leaves_uploads_short(worker_.solver(), worker_.members().self()); };
+    memory_is_short = [this] { return leaves_uploads_short(worker_.services().memory, worker_.members().self()); };
     worker_.services().memory.set_gauge(size_of_process);
     cores_are_busy = CoreMeter(config.settings.threads);
   }
@@ -240,7 +221,6 @@ void run_worker(const NodeConfig& config) {
     if (anonymous_memory() > much && matrix::sandboxed_memory() < much / 8) restart_for_memory();
   });
   const int stop = stop_descriptor();
-  job::process_outgrows = outgrows;
   allow_restarts();
   const scheduler::Speed speed = set_up_kernels(config.settings);
   EventLoop loop(config.settings.threads, Seconds(config.settings.hang_timeout_s));

@@ -196,6 +196,7 @@ MemoryAccount::~MemoryAccount() {
   ledger_->lines.erase(line_.get());
 }
 
+Worth MemoryAccount::worth() const { return line_->worth; }
 Bytes MemoryAccount::held() const { return line_->held; }
 Bytes MemoryAccount::room() const { return std::max<Bytes>(0, ledger_->room_for(line_->worth)); }
 bool MemoryAccount::take(Bytes size) { return ledger_->take(*line_, size); }

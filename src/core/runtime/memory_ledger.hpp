@@ -65,6 +65,7 @@ class MemoryAccount {
   MemoryAccount(const MemoryAccount&) = delete;
   ~MemoryAccount();
 
+  Worth worth() const;
   Bytes held() const;
   Bytes room() const;
   // All or nothing. Those that are worth less give way, the least recently used first.

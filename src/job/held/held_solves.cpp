@@ -34,8 +34,8 @@ void check(const wire::SolveHeld& request, const Buffer& b) {
 
 class HeldSolves::Host {
  public:
-  Host(const Services& services, std::function<Bytes()> factor_bytes)
-      : services_(services), residents_(services, std::move(factor_bytes)) {
+  explicit Host(const Services& services)
+      : services_(services), residents_(services) {
     registrations_ = {
         services.rpc.serve<wire::SolveHeld, wire::SolvedHeld>(std::bind_front(&Host::serve, this)),
         services.rpc.serve<wire::GetFactorBlock, wire::FactorBlock>(
@@ -136,8 +136,8 @@ class HeldSolves::Host {
   std::vector<Rpc::Registration> registrations_;
 };
 
-HeldSolves::HeldSolves(Services services, std::function<Bytes()> factor_bytes)
-    : services_(services), host_(std::make_unique<Host>(services_, std::move(factor_bytes))) {}
+HeldSolves::HeldSolves(Services services)
+    : services_(services), host_(std::make_unique<Host>(services_)) {}
 HeldSolves::~HeldSolves() = default;
 
 Bytes HeldSolves::resident_bytes() const { return host_->resident_bytes(); }

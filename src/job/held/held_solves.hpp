@@ -13,8 +13,7 @@ namespace farsolve::job {
 // word. Products with those matrices take the same way.
 class HeldSolves {
  public:
-  // `factor_bytes` says how much of the worker's memory the jobs' factors take.
-  HeldSolves(Services services, std::function<Bytes()> factor_bytes);
+  explicit HeldSolves(Services services);
   ~HeldSolves();
 
   // These two never wait.

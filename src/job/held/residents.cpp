@@ -2,7 +2,6 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
-#include "job/worker/session/process_memory.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -16,7 +15,6 @@ constexpr Seconds kBetweenLooks{0.1}, kGreeting{0.2}, kSetbackRemembered{3600};
 constexpr Seconds kLeastIdleToMakeWay{10};
 // More of them factor a matrix sooner than a link brings its factors.
 constexpr Index kMostThreadsToCopy = 2;
-constexpr double kMostOfProcess = 0.8;
 
 // After a recovery, an id may stand for other numbers.
 std::string key_of(const pb::Job& job) { return job.input_digest() + job.id(); }
@@ -33,14 +31,16 @@ bool passes_trial(const HeldSystem& system, const pb::Job& job) {
 
 }  // namespace
 
-Residents::Residents(const Services& services, std::function<Bytes()> factor_bytes)
-    : services_(services), factor_bytes_(std::move(factor_bytes)) {}
+bool Residents::is_busy(const Resident& resident) {
+  return resident.users > 0 || now() - resident.used_at < kLeastIdleToMakeWay;
+}
 
-// A job takes up to as much again as its factors.
+// For them all.
 Bytes Residents::room() const {
-  const Bytes memory = services_.directory.self().memory;
-  return std::min(Bytes(services_.settings.resident_share * double(memory)),
-                  memory / 2 - 2 * factor_bytes_());
+  Bytes room = services_.memory.room(Worth::handy);
+  for (const auto& [key, resident] : residents_)
+    room += resident->account->worth() == Worth::handy ? resident->account->held() : 0;
+  return std::min(room, Bytes(services_.settings.resident_share * double(services_.memory.memory())));
 }
 
 std::optional<pb::Precision> Residents::precision_for(const pb::Job& job) const {
@@ -57,13 +57,13 @@ std::optional<pb::Precision> Residents::precision_for(const pb::Job& job) const 
   return !needs_fp64 && suits(pb::FP32) ? std::optional(pb::FP32) : std::nullopt;
 }
 
-bool Residents::make_room(Bytes more, bool from_busy_too) {
+bool Residents::make_room(Bytes more) {
   while (size_ > 0 && size_ + more > room()) {
     const auto use_of = [](const auto& entry) {
       return std::pair(entry.second->users > 0, entry.second->used_at);
     };
     Resident& idlest = *std::ranges::min_element(residents_, {}, use_of)->second;
-    if (!from_busy_too && (idlest.users > 0 || now() - idlest.used_at < kLeastIdleToMakeWay)) return false;
+    if (is_busy(idlest)) return false;
     probe("held.resident_made_way");
     evict(idlest);
   }
@@ -76,13 +76,19 @@ std::shared_ptr<Residents::Resident> Residents::use(const wire::SolveHeld& reque
   if (!residents_.contains(key_of(job))) {
     std::erase_if(setbacks_, [](const auto& entry) { return now() - entry.second.at > kSetbackRemembered; });
     const std::optional<pb::Precision> precision = precision_for(job);
-    if (!precision || !make_room(resident_size(job, *precision), false)) return nullptr;
+    if (!precision || !make_room(resident_size(job, *precision))) return nullptr;
     wire::GetFactorBlock name;
     name.set_matrix(key_of(job));
     name.set_precision(*precision);
     const bool copies = services_.directory.self().threads <= kMostThreadsToCopy;
     const auto image = std::make_shared<FactorImage>(name, copies ? request.predecessor() : "");
-    const auto fresh = residents_[key_of(job)] = std::make_shared<Resident>(Resident{job, *precision, image});
+    const auto fresh = std::make_shared<Resident>(Resident{job, *precision, image});
+    fresh->account = std::make_unique<MemoryAccount>(&services_.memory, Worth::handy, [this, own = fresh.get()] {
+      probe("held.resident_made_way");
+      evict(*std::shared_ptr(residents_.at(key_of(own->job))));
+    });
+    if (!fresh->account->take(resident_size(job, *precision))) return nullptr;
+    residents_[key_of(job)] = fresh;
     size_ += resident_size(job, *precision);
     scope_.spawn([this, fresh] { build(*fresh); });
     changed_.notify();
@@ -92,6 +98,7 @@ std::shared_ptr<Residents::Resident> Residents::use(const wire::SolveHeld& reque
   resident->longest_idle =
       std::max(resident->longest_idle, request.host() == 0 ? kLongestIdle : kLongestIdleAtOthers);
   ++resident->users;
+  resident->account->set_worth(Worth::handy), resident->account->touch();
   return {resident.get(), [resident](Resident*) { --resident->users, resident->used_at = now(); }};
 }
 
@@ -114,10 +121,9 @@ void Residents::build(Resident& resident) {
 
 void Residents::watch() {
   for (; !residents_.empty(); sleep_for(kBetweenLooks)) {
-    make_room(0, true);
-    const bool is_full = process_outgrows(Bytes(kMostOfProcess * double(services_.directory.self().memory)));
     for (const auto& [key, resident] : std::map(residents_)) {
-      if (is_full || (resident->users == 0 && now() - resident->used_at > resident->longest_idle))
+      if (!is_busy(*resident)) resident->account->set_worth(Worth::idle);
+      if (resident->users == 0 && now() - resident->used_at > resident->longest_idle)
         evict(*resident);
     }
   }
@@ -127,6 +133,7 @@ void Residents::watch() {
 void Residents::evict(Resident& resident) {
   if (std::exchange(resident.is_gone, true)) return;
   size_ -= resident_size(resident.job, resident.precision);
+  resident.account->set_held(0);
   residents_.erase(key_of(resident.job));
   changed_.notify();
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/runtime/memory_ledger.hpp"
 #include "job/held/resident.hpp"
 
 namespace farsolve::job {
@@ -10,8 +11,8 @@ namespace farsolve::job {
 // Calls that wait do so in a fiber, and throw Failure.
 class Residents {
  public:
-  // `factor_bytes` says how much of the worker's memory the jobs' factors take. The services must outlive it.
-  Residents(const Services& services, std::function<Bytes()> factor_bytes);
+  // The services must outlive it.
+  explicit Residents(const Services& services) : services_(services) {}
 
   // These two give nothing if the job's matrix cannot be a resident here. The first waits for a moment at
   // most, and says whether it is ready.
@@ -33,6 +34,7 @@ class Residents {
     Seconds longest_idle{};
     HeldSystem system = {};  // once it is ready
     Index users = 0;
+    std::unique_ptr<MemoryAccount> account = {};
     bool is_gone = false;  // and then it is in no map
   };
   // Of a matrix whose factors in some precision fell short.
@@ -41,9 +43,10 @@ class Residents {
     Instant at;
   };
 
+  static bool is_busy(const Resident& resident);
   Bytes room() const;
   std::optional<pb::Precision> precision_for(const pb::Job& job) const;
-  bool make_room(Bytes more, bool from_busy_too);
+  bool make_room(Bytes more);
   std::shared_ptr<Resident> use(const wire::SolveHeld& request);
   void build(Resident& resident);
   void watch();
@@ -51,7 +54,6 @@ class Residents {
   void give_up(Resident& resident);
 
   const Services& services_;
-  const std::function<Bytes()> factor_bytes_;
   std::map<std::string, std::shared_ptr<Resident>> residents_;
   std::map<std::string, Setback> setbacks_;
   Bytes size_ = 0;  // of those in the map

@@ -4,6 +4,7 @@
 
 #include "core/api/dtype.hpp"
 #include "core/probe.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "scheduler/borrowing.hpp"
 
 namespace farsolve::job {
@@ -61,15 +62,19 @@ Bytes rhs_spill(Bytes rhs_size, Bytes memory) {
   return rhs_size > memory / kMemoryPerResidentRhs ? rhs_size : 0;
 }
 
-RefinementMemory::RefinementMemory(Bytes memory, std::function<Bytes()> factor_bytes)
-    : memory_(memory),
-      capacity_(std::max<Bytes>(1, memory / kMemoryPerCapacity)),
+RefinementMemory::RefinementMemory(MemoryLedger& ledger, std::function<Bytes()> factor_bytes)
+    : ledger_(ledger), memory_(ledger.memory()),
+      capacity_(std::max<Bytes>(1, memory_ / kMemoryPerCapacity)),
       factor_bytes_(std::move(factor_bytes)),
       turns_(capacity_),
-      corrections_(std::max<Bytes>(1, memory / scheduler::kMemoryPerCorrections)),
-      wide_passes_(std::max<Bytes>(1, memory / kMemoryPerWidePasses)) {}
+      corrections_(std::max<Bytes>(1, memory_ / scheduler::kMemoryPerCorrections)),
+      wide_passes_(std::max<Bytes>(1, memory_ / kMemoryPerWidePasses)) {}
 
 Bytes RefinementMemory::free() const { return std::min(capacity_, memory_ - factor_bytes_() - kOtherMemory); }
+
+Semaphore::Permit RefinementMemory::charged(Semaphore::Permit turn, Bytes size) {
+  return {nullptr, [turn, charge = ledger_.note(size)](void*) {}};
+}
 
 Index RefinementMemory::most_rhs(const pb::Job& job, const pb::Attempt& attempt) const {
   return std::clamp<Index>(free() / memory_per_rhs(job, attempt) - extra_rhs(attempt, false), 1,
@@ -93,6 +98,7 @@ RefinementMemory::Grant RefinementMemory::acquire(const pb::Job& job, const pb::
   Grant grant{.rhs_count = count, .direction_bytes = std::min(ample, room - kWorkingVectors * vectors)};
   const double share = double((count + extra) * each) / double(room);
   if (share * kCapacityPerSmallBatch > 1) grant.permit = turns_.acquire(Bytes(share * double(capacity_)));
+  grant.permit = charged(grant.permit, (count + extra) * each);
   return grant;
 }
 
@@ -106,7 +112,8 @@ void RefinementMemory::keep_within(const Grant& grant, Index columns_per_rhs,
         if (x.cols <= granted || *room) return;
         probe("solve.made_a_wide_pass");
         room->emplace();  // a call beside this one must not wait for it to end
-        *room = wide_passes_.acquire(kVectorsOfWidePass * x.rows * x.cols * Bytes(sizeof(E)));
+        const Bytes size = kVectorsOfWidePass * x.rows * x.cols * Bytes(sizeof(E));
+        *room = charged(wide_passes_.acquire(size), size);
       };
   // The readers' working memory has room for a batch, so a wider pass is made in several.
   const auto most_at_once = [granted](Index rows) {

@@ -6,6 +6,10 @@
 #include "farsolve/job.pb.h"
 #include "numeric/system/remote_system.hpp"
 
+namespace farsolve {
+class MemoryLedger;
+}  // namespace farsolve
+
 // What refinement takes of a coordinator's memory, however many right-hand sides and jobs it has.
 namespace farsolve::job {
 
@@ -15,7 +19,8 @@ Bytes memory_per_rhs(const pb::Job& job, const pb::Attempt& attempt);
 // What b and x take of the disk of a coordinator with so much memory. Small ones take none.
 Bytes rhs_spill(Bytes rhs_size, Bytes memory);
 
-// One in every worker. The batches of all the jobs that it coordinates take turns in it.
+// One in every worker. The batches of all the jobs that it coordinates take turns in it, and are
+// charged to the ledger.
 class RefinementMemory {
  public:
   struct Grant {
@@ -24,8 +29,8 @@ class RefinementMemory {
     Semaphore::Permit permit;
   };
 
-  // `factor_bytes` says how much of the worker's `memory` its tiles and slabs need at the moment.
-  RefinementMemory(Bytes memory, std::function<Bytes()> factor_bytes);
+  // `factor_bytes` says how much of the worker's memory its tiles and slabs need at the moment.
+  RefinementMemory(MemoryLedger& ledger, std::function<Bytes()> factor_bytes);
 
   // That a batch after the first may have.
   Index most_rhs(const pb::Job& job, const pb::Attempt& attempt) const;
@@ -36,11 +41,13 @@ class RefinementMemory {
   template <numeric::Entry E>
   void keep_within(const Grant& grant, Index columns_per_rhs, numeric::RemoteSystem<E>& system);
   // Waits for room to correct borrowed factors. That is apart from the batches', and comes first.
-  Semaphore::Permit acquire_for_correction(Bytes size) { return corrections_.acquire(size); }
+  Semaphore::Permit acquire_for_correction(Bytes size) { return charged(corrections_.acquire(size), size); }
 
  private:
   Bytes free() const;
+  Semaphore::Permit charged(Semaphore::Permit turn, Bytes size);
 
+  MemoryLedger& ledger_;
   const Bytes memory_, capacity_;
   const std::function<Bytes()> factor_bytes_;
   Semaphore turns_, corrections_, wide_passes_;

@@ -3,7 +3,6 @@
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
-#include "job/worker/session/process_memory.hpp"
 #include "scheduler/cost_model.hpp"
 #include "scheduler/memory_model.hpp"
 
@@ -15,9 +14,8 @@ namespace {
 // it.
 constexpr Bytes kCacheAllowance = 96 * kMiB;
 // A job's messages and kernels take hundreds of MB within a second, and ask nobody for room (journal/4460).
-constexpr Index kMemoryPerHeadroom = 3;
-// Caches under this part of the memory are not worth dropping for that.
-constexpr Index kMemoryPerFewCaches = 16;
+// So caches leave each running job its working memory, up to this part of the worker's.
+constexpr Index kMemoryPerWorking = 8;
 
 FactorCache::Need need_of(const Factors& factors, const wire::Prepare& plan) {
   const lu::Layout& layout = factors.shard.layout;
@@ -40,10 +38,6 @@ bool is_kept_for_another(const HeldFactors& factors, const std::string& job_id) 
   return dense && dense->set_aside && dense->job_id != job_id;
 }
 
-bool are_peers(const HeldFactors& one, const HeldFactors& other) {
-  return one.attempt.method() == pb::LOW_RANK && other.attempt.method() == pb::LOW_RANK;
-}
-
 }  // namespace
 
 wire::FoundFactors FactorCache::find_finished(const wire::FindFactors& request) const {
@@ -61,7 +55,7 @@ wire::FoundFactors FactorCache::find_finished(const wire::FindFactors& request) 
 }
 
 template <class Kind, class Plan>
-std::shared_ptr<Kind> FactorCache::take(const Plan& plan, Bytes memory,
+std::shared_ptr<Kind> FactorCache::take(const Plan& plan,
                                         const std::function<std::shared_ptr<Kind>()>& make,
                                         const std::function<Need(const Kind&)>& size_of) {
   const FactorsId id = plan.attempt().factors();
@@ -76,25 +70,33 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, Bytes memory,
   validate(factors && factors->attempt.precision() == plan.attempt().precision() &&
                factors->attempt.dtype() == plan.attempt().dtype(),
            "an attempt keeps its method and its precision");
+  if (!factors->account)
+    factors->account.emplace(&ledger_, Worth::needed, [this, own = factors.get()] { give_way(*own); });
+  factors->others_bytes = [this, own = factors.get()] { return bytes_beside(*own); };
   factors->model_bytes = scheduler::memory_of(plan.source().matrix().computed(), threads_);
   const Need need = size_of(*factors);
   factors->planned_bytes = need.factors + need.beside - scheduler::kFixedWorkingMemory +
                            factors->model_bytes - scheduler::memory_of(plan.source().matrix().computed(), 0);
-  make_room(*factors, need, memory);
+  make_room(*factors, need);
   factors->matrix_bucket = plan.matrix_bucket();
   factors->wanted = true;
   factors->pinned |= plan.source().pinned();
   factors->set_aside = is_kept_for_another(*factors, plan.job_id());
   factors->in_the_way = false;
   factors->in_use = true;
-  return {factors.get(), [factors](Kind*) { factors->in_use = false; }};
+  const std::shared_ptr<Kind> taken(factors.get(), [factors](Kind*) {
+    factors->in_use = false;
+    factors->account->touch(), factors->charge(Worth::needed);
+  });
+  settle(), ledger_.audit();
+  return taken;
 }
 
-std::shared_ptr<Factors> FactorCache::take(const wire::Prepare& plan, Bytes memory) {
+std::shared_ptr<Factors> FactorCache::take(const wire::Prepare& plan) {
   const auto make = [&] {
     return std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
   };
-  const auto taken = take<Factors>(plan, memory, make, [&](const Factors& factors) {
+  const auto taken = take<Factors>(plan, make, [&](const Factors& factors) {
     validate(encode(factors.shard.layout).SerializeAsString() == plan.layout().SerializeAsString(),
              "an attempt keeps its layout");
     return need_of(factors, plan);
@@ -108,11 +110,12 @@ std::shared_ptr<Factors> FactorCache::take(const wire::Prepare& plan, Bytes memo
 }
 
 // The most that it needs is for its share of the rows, while they wait to be compressed.
-std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank& plan, Bytes memory) {
+std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank& plan) {
   validate(is_below(plan.n(), kMaxOrder + 1) && plan.worker_group_size() > 0,
            "a plan has a matrix and a worker group");
   const auto make = [&] {
     const auto factors = std::make_shared<low_rank::Factors>(plan.attempt(), plan.matrix());
+    factors->charge_to(ledger_);
     if (plan.source().matrix().computed().has_points()) return factors;  // no rows are gathered
     factors->expected_bytes = plan.n() * plan.n() * numbers_per_entry(plan.attempt().dtype()) /
                               plan.worker_group_size() * std::clamp<Index>(plan.attempt().bits() / 8, 0, 4);
@@ -122,18 +125,18 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
     const Bytes size = factors.memory_while_factoring();
     return Need{size, scheduler::working_memory(size)};
   };
-  const auto taken = take<low_rank::Factors>(plan, memory, make, need);
-  // Ranks are not known beforehand, so the caches that seemed to fit may have to go after all.
-  taken->drop_a_cache = [this] { return ledger_.audit(), drop_oldest_cache(); };
-  taken->peers_bytes = [this, own = taken.get()] {
-    Bytes sum = 0;
-    for (const auto& [id, other] : factors_) {
-      if (other.get() != own && other->in_use && are_peers(*own, *other)) sum += other->memory_at_rest();
-    }
-    return sum;
+  const auto taken = take<low_rank::Factors>(plan, make, need);
+  taken->due = plan.due();
+  taken->keeper.settle = [this] { settle(); };
+  taken->keeper.note_shortage = [this] { note_shortage(); };
+  taken->keeper.is_due_first = [this, own = taken.get()] {
+    return std::ranges::none_of(factors_, [own](const auto& entry) {
+      const auto* const peer = dynamic_cast<const low_rank::Factors*>(entry.second.get());
+      return entry.second->in_use && (!peer || std::pair(peer->due, entry.first) < std::pair(own->due, FactorsId(own->attempt.factors())));
+    });
   };
   // Dense tiles that are set aside can be saved and dropped only by the next epoch.
-  taken->has_neighbours = [this, own = taken.get()] {
+  taken->keeper.has_neighbours = [this, own = taken.get()] {
     return std::ranges::any_of(factors_, [own](const auto& entry) {
       const HeldFactors& other = *entry.second;
       return &other != own &&
@@ -141,6 +144,57 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
     });
   };
   return taken;
+}
+
+bool FactorCache::may_give_way(const HeldFactors& factors, const std::set<FactorsId>& running) const {
+  return !factors.in_use && !running.contains(factors.attempt.factors()) &&
+         (factors.attempt.method() == pb::LOW_RANK || (factors.complete() && !factors.set_aside));
+}
+
+// A job may have asked for them since they were last charged.
+void FactorCache::give_way(const HeldFactors& factors) {
+  const auto entry = factors_.find(factors.attempt.factors());
+  if (entry != factors_.end() && entry->second.get() == &factors && may_give_way(factors, running_()))
+    factors_.erase(entry);
+}
+
+// While no job runs, those that were used last stay, since their job's plan left room for all else.
+bool FactorCache::settle() {
+  const std::set<FactorsId> running = running_();
+  bool is_busy = false;
+  Instant latest = Instant::min();
+  for (const auto& [id, factors] : factors_)
+    is_busy |= factors->in_use, latest = std::max(latest, factors->last_used);
+  const Bytes working = std::min(scheduler::kFixedWorkingMemory, ledger_.memory() / kMemoryPerWorking);
+  for (const auto& [id, factors] : factors_) {
+    const bool stays = !may_give_way(*factors, running) || (!is_busy && factors->last_used == latest);
+    const Worth worth = stays ? Worth::needed : factors->set_aside ? Worth::handy : Worth::idle;
+    if (factors->in_use || worth != factors->account->worth()) factors->charge(worth);
+    const Bytes planned = factors->attempt.method() == pb::LOW_RANK ? 0 : factors->planned_bytes;
+    factors->account->expect(factors->in_use ? std::max(planned, factors->account->held()) + working : 0);
+  }
+  return is_busy;
+}
+
+Bytes FactorCache::needed_bytes() const {
+  const std::set<FactorsId> running = running_();
+  Bytes sum = 0;
+  for (const auto& [id, factors] : factors_) sum += may_give_way(*factors, running) ? 0 : factors->memory_while_refining();
+  return sum;
+}
+
+Bytes FactorCache::bytes_beside(const HeldFactors& own) const {
+  const std::set<FactorsId> running = running_();
+  Bytes sum = own.model_bytes;
+  for (const auto& [id, other] : factors_) {
+    if (other.get() != &own && (other->in_use || running.contains(id)))
+      sum += other->memory_while_factoring() + other->model_bytes;
+  }
+  return sum;
+}
+
+void FactorCache::note_shortage() {
+  for (const auto& [id, factors] : factors_) factors->in_the_way = factors->set_aside && !factors->in_use;
 }
 
 // Ended jobs' factors go before the low-rank ones of a job that waits.
@@ -151,48 +205,21 @@ bool FactorCache::drop_oldest_cache() {
   };
   const HeldFactors* oldest = nullptr;
   for (const auto& [id, factors] : factors_) {
-    if (factors->in_use || running.contains(id)) continue;
-    const bool may_go =
-        factors->attempt.method() == pb::LOW_RANK || (factors->complete() && !factors->set_aside);
-    if (may_go && (!oldest || turn(*factors) < turn(*oldest))) oldest = factors.get();
+    if (may_give_way(*factors, running) && (!oldest || turn(*factors) < turn(*oldest))) oldest = factors.get();
   }
   if (oldest) return factors_.erase(FactorsId(oldest->attempt.factors())) > 0;
-  for (const auto& [id, factors] : factors_) factors->in_the_way = factors->set_aside && !factors->in_use;
-  return false;
-}
-
-bool FactorCache::leave_headroom(Bytes memory) {
-  if (std::ranges::none_of(factors_, [](const auto& entry) { return entry.second->in_use; })) return false;
-  const std::set<FactorsId> running = running_();
-  std::multimap<Instant, FactorsId> ended;
-  for (const auto& [id, factors] : factors_) {
-    if (factors->attempt.method() == pb::LOW_RANK && factors->complete() && !factors->in_use &&
-        !factors->set_aside && !running.contains(id))
-      ended.emplace(factors->last_used, id);
-  }
-  const Bytes limit = memory - memory / kMemoryPerHeadroom;
-  Bytes held = 0;
-  for (const auto& [used_at, id] : ended) held += factors_.at(id)->memory_at_rest();
-  for (const auto& [used_at, id] : ended) {
-    if (held <= memory / kMemoryPerFewCaches || !process_outgrows(limit)) break;
-    held -= factors_.extract(id).mapped()->memory_at_rest();
-  }
-  return true;
+  return note_shortage(), false;
 }
 
 // Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
-void FactorCache::make_room(HeldFactors& current, Need need, Bytes memory) {
+void FactorCache::make_room(HeldFactors& current, Need need) {
+  const Bytes memory = ledger_.memory();
   const std::set<FactorsId> running = running_();
   std::vector<HeldFactors*> idle;
-  Bytes peers_bytes = 0;
-  current.others_bytes = current.model_bytes;
   for (const auto& [id, factors] : factors_) {
     if (factors.get() == &current) continue;
     if (running.contains(id) || in_use(id)) {
       probe("solve.jobs_shared_a_worker");
-      (are_peers(current, *factors) ? peers_bytes : current.others_bytes) +=
-          factors->memory_while_factoring();
-      current.others_bytes += factors->model_bytes;
       need.beside += std::max<Bytes>(0, factors->memory_while_refining() - factors->memory_while_factoring());
     } else {
       idle.push_back(factors.get());
@@ -201,7 +228,7 @@ void FactorCache::make_room(HeldFactors& current, Need need, Bytes memory) {
   std::ranges::stable_sort(idle, std::greater{}, [](const HeldFactors* other) {
     return std::pair(other->set_aside, other->last_used);
   });
-  planned_bytes_ = need.factors + current.others_bytes + peers_bytes;
+  planned_bytes_ = need.factors + bytes_beside(current);
   Bytes total = planned_bytes_, largest = total;
   for (HeldFactors* other : idle) {
     const Bytes size = other->memory_at_rest();

@@ -13,6 +13,7 @@ namespace farsolve::job {
 using FactorsId = std::uint64_t;
 
 // All the tiles in a worker's memory: the running jobs', and the finished factors that there is room for.
+// It keeps their accounts in the ledger.
 class FactorCache {
  public:
   // `running` says whose factors must stay at the moment.
@@ -31,17 +32,18 @@ class FactorCache {
 
   // The factors of the plan's attempt, with room made for their tiles. Those of running jobs stay.
   // They are in use for as long as the result lives, and until then this throws fenced for them.
-  std::shared_ptr<Factors> take(const wire::Prepare& plan, Bytes memory);
-  std::shared_ptr<low_rank::Factors> take(const wire::PrepareLowRank& plan, Bytes memory);
+  std::shared_ptr<Factors> take(const wire::Prepare& plan);
+  std::shared_ptr<low_rank::Factors> take(const wire::PrepareLowRank& plan);
   // What the latest take() expected of the factors in use, its own among them.
   Bytes planned_bytes() const { return planned_bytes_; }
   // Of all of them: the most that those in use will take, and what the others take now.
   Bytes peak_bytes() const;
   // Says whether there was one.
   bool drop_oldest_cache();
-  // While a job runs, drops ended jobs' low-rank factors until the process leaves a third of `memory` free,
-  // or few are left. Says whether a job runs.
-  bool leave_headroom(Bytes memory);
+  // Charges all of them to the ledger as they are now. Says whether a job runs.
+  bool settle();
+  // Of those that do not give way, with the slabs that they have yet to gather.
+  Bytes needed_bytes() const;
   void drop_if_idle(FactorsId id);
   // The same, unless they are set aside with another job.
   void give_up(FactorsId id, const std::string& job_id);
@@ -56,11 +58,15 @@ class FactorCache {
  private:
   // `make` is called if the attempt is new here, and `size_of` says how much memory its factors will need.
   template <class Kind, class Plan>
-  std::shared_ptr<Kind> take(const Plan& plan, Bytes memory,
+  std::shared_ptr<Kind> take(const Plan& plan,
                              const std::function<std::shared_ptr<Kind>()>& make,
                              const std::function<Need(const Kind&)>& size_of);
   bool in_use(FactorsId id) const { return factors_.contains(id) && factors_.at(id)->in_use; }
-  void make_room(HeldFactors& current, Need need, Bytes memory);
+  bool may_give_way(const HeldFactors& factors, const std::set<FactorsId>& running) const;
+  void give_way(const HeldFactors& factors);
+  void note_shortage();
+  Bytes bytes_beside(const HeldFactors& own) const;
+  void make_room(HeldFactors& current, Need need);
 
   std::map<FactorsId, std::shared_ptr<HeldFactors>> factors_;
   Bytes planned_bytes_ = 0;

@@ -15,7 +15,6 @@
 #include "job/worker/dense/tile_migration.hpp"
 #include "job/worker/factor_cache.hpp"
 #include "job/worker/low_rank/session.hpp"
-#include "job/worker/session/process_memory.hpp"
 #include "job/worker/session/warm_memory.hpp"
 #include "job/worker/session_requests.hpp"
 #include "matrix/models/models.hpp"
@@ -71,11 +70,7 @@ class Worker::State {
     warm_.prepare(share + share / 2, std::min(share, memory / 4));
   }
 
-  Bytes factor_bytes() const {
-    Bytes total = 0;
-    for (const auto& [id, factors] : factor_cache_.all()) total += factors->memory_while_refining();
-    return total;
-  }
+  Bytes factor_bytes() const { return factor_cache_.needed_bytes(); }
 
   void release(const std::string& job_id, Epoch epoch, bool keep_tiles) {
     if (!job_entries_.contains(job_id)) return;
@@ -315,7 +310,7 @@ class Worker::State {
     look_for_jobs_set_aside(plan.job_id());
     send_guests_away(plan.epoch(), plan.attempt().factors(), plan.job_id());
     for (;;) {
-      const auto factors = factor_cache_.take(plan, services_.directory.self().memory);
+      const auto factors = factor_cache_.take(plan);
       services_.models.make_way();
       const bool is_crowded =
           double(factor_cache_.planned_bytes()) > kMostWithGuests * double(services_.directory.self().memory);
@@ -352,13 +347,13 @@ class Worker::State {
     job_entry->entered.notify();
   }
 
-  // Messages, packing and uploads ask nobody for room, so what only saves time must go before they need it.
+  // Factors grow, and messages and kernels ask nobody for room. Caches must go before either needs it.
   void watch_memory() {
-    const Bytes memory = services_.directory.self().memory;
+    MemoryLedger& ledger = services_.memory;
     for (bool is_busy = false;;) {
-      sleep_for(is_busy || services_.memory.held(Worth::handy) > 0 ? kMemoryGlance : kIdleMemoryGlance);
-      is_busy = factor_cache_.leave_headroom(memory);
-      services_.memory.audit();
+      sleep_for(is_busy || ledger.unlisted() > 0 ? kMemoryGlance : kIdleMemoryGlance);
+      is_busy = factor_cache_.settle();
+      ledger.audit();
     }
   }
 
@@ -396,7 +391,7 @@ class Worker::State {
   LinkTester link_tester_{services_};
   FactorCache factor_cache_{services_.directory.self().threads, services_.memory,
                             [this] { return running_factors(); }};
-  WarmMemory warm_{services_.runtime};
+  WarmMemory warm_{services_.runtime, services_.memory};
   scheduler::PauseMeter pause_meter_{services_.runtime, services_.settings};
   ThreadScheduler turns_;
   JobEntries job_entries_;

@@ -5,6 +5,7 @@
 
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
+#include "core/runtime/memory_ledger.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -22,6 +23,7 @@ Semaphore::Permit FairPool::acquire(const std::string& user, Index amount) {
   while (grant_one()) continue;
   ticket->granted.wait([&] { return ticket->granted_from != nullptr; });
   wait_for_turn(*ticket);
+  if (ledger_) ticket->charge = ledger_->note(std::clamp<Bytes>(amount, 0, main_.capacity));
   return ticket;
 }
 

@@ -9,6 +9,10 @@
 #include "core/buffer.hpp"
 #include "core/runtime/fiber.hpp"
 
+namespace farsolve {
+class MemoryLedger;
+}  // namespace farsolve
+
 namespace farsolve::node {
 
 // A Semaphore that one user cannot block for the others. Whoever holds the least goes first, and a user who
@@ -22,6 +26,9 @@ class FairPool {
   // reserve.
   FairPool(Index capacity, Index reserve, Index capacity_if_short)
       : main_{capacity}, reserve_{reserve}, turns_(std::make_unique<FairPool>(capacity_if_short, reserve)) {}
+
+  // For a pool of bytes. The ledger must outlive it.
+  void charge_to(MemoryLedger& ledger) { ledger_ = &ledger; }
 
   [[nodiscard]] Semaphore::Permit acquire(const std::string& user, Index amount = 1);
   // Runs `read`, which lasts as long as a client likes, for the holder of one of this pool's permits. If the
@@ -38,7 +45,7 @@ class FairPool {
     Index amount;
     Stock* granted_from = nullptr;
     Signal granted = {};
-    Semaphore::Permit turn = {};
+    Semaphore::Permit turn = {}, charge = {};
   };
   struct User {
     Index held = 0;
@@ -51,6 +58,7 @@ class FairPool {
   void wait_for_turn(Ticket& ticket);
 
   Stock main_, reserve_;
+  MemoryLedger* ledger_ = nullptr;
   std::unique_ptr<FairPool> turns_;  // null if it never narrows
   std::map<std::string, User> users_;
   Index clock_ = 0;

@@ -83,6 +83,11 @@ Member member_of(const NodeConfig& config, Bytes memory, const matrix::ModelLaun
           .newest_format = kDataFormat};
 }
 
+MemoryLedger& open_ledger(store::Store& store, Bytes memory) {
+  MemoryLedger& ledger = store.companion<MemoryLedger>();
+  return ledger.set_memory(memory), ledger;
+}
+
 }  // namespace
 
 Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed speed)
@@ -99,13 +104,12 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       cluster_profiler_(seams.runtime, seams.rpc, members_, seams.etcd, config_.settings, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
       records_(seams.runtime, seams.rpc, members_, accounts_, table_, store_, unfinished_),
-      surveys_(&store_.companion<MemoryLedger>()),
+      surveys_(&open_ledger(store_, memory)),
       uploads_(seams.runtime, seams.rpc, disk_, table_, members_, store_, records_, cluster_profiler_.meter(),
                surveys_, config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
-      refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
+      refinement_memory_(store_.companion<MemoryLedger>(), [this] { return solver_->factor_bytes(); }),
       scope_(seams.runtime) {
-  store_.companion<MemoryLedger>().set_memory(memory);
   if (seams.router) {
     speed_watch_ = std::make_unique<net::SpeedWatch>(
         seams.runtime, seams.rpc, *seams.router, members_, disk_.gauge(), supervisors_near(config_),
@@ -141,7 +145,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   store_.maintain(retention, record_eviction);
   scope_.spawn([this] { excuse_planned_absences(seams_.rpc, members_); });
   solver_.emplace(services());
-  held_solves_ = std::make_unique<job::HeldSolves>(services(), [this] { return solver_->factor_bytes(); });
+  held_solves_ = std::make_unique<job::HeldSolves>(services());
   delegation_.emplace(services(), members_, [this](const std::string& id) { tell_of_run(id); });
   dispatcher_.emplace(
       seams.runtime, table_, members_, config_.settings,

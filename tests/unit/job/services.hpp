@@ -22,7 +22,8 @@ inline void run_with_services(store::Cluster& cluster, world::SimulatedEtcd& etc
     control::JobTable jobs(*connection);
     MatrixTurns turns;
     UtilisationMeter utilisations(node.rpc());
-    RefinementMemory memory(kGiB, [] { return 0; });
+    MemoryLedger ledger(kGiB);
+    RefinementMemory memory(ledger, [] { return 0; });
     matrix::Surveys surveys;
     const store::Cluster::View view(cluster, self);
     matrix::Models models(node.runtime(), node.rpc(), node.disk(), store, view, nullptr);

@@ -1,5 +1,6 @@
 #include "job/coordinator/epoch/held_system.hpp"
 
+#include "core/runtime/memory_ledger.hpp"
 #include "job/coordinator/epoch/saved_batches.hpp"
 #include "job/protocol/batch.hpp"
 #include "job/protocol/refinement_memory.hpp"
@@ -11,6 +12,11 @@ namespace {
 
 using numeric::Matrix;
 using numeric::Verdict;
+
+// The kernels keep sums for a panel of rows in every column, however few rows there are.
+constexpr Index kMostColumnsInProduct = 16'384;
+constexpr Bytes kBytesPerColumn = kKiB, kCopiesInProduct = 8;
+constexpr Seconds kPatienceForRoom{60};
 
 template <numeric::Entry E>
 class Answerer {
@@ -77,12 +83,18 @@ class Answerer {
         for (E& entry : to.buffer().template as<E>()) entry = numeric::conjugate(entry);
       return to;
     };
+    const Index widest = std::min(kMostColumnsInProduct, job.rhs_count() * columns_per_rhs(job));
+    const auto room = services_.memory.acquire(kCopiesInProduct * x.size() + kBytesPerColumn * widest, 0, kPatienceForRoom);
     Matrix<E> columns;
     offload(Lane::io,
             [&] { columns = turned(Matrix<E>(x, job.rhs_count() * columns_per_rhs(job), job.n())); });
-    const Matrix<E> y = numeric::plain_product<E>(m, columns);
+    const Matrix<E> y(columns.rows, columns.cols);
     HeldAnswer product{{.verdict = Verdict::solved}};
-    product.findings.passes = 1;
+    for (Index first = 0; first < y.cols; first += widest, ++product.findings.passes) {
+      const Index end = std::min(y.cols, first + widest);
+      const Matrix<E> some = numeric::plain_product<E>(m, columns.col_range(first, end));
+      std::copy_n(some.data, some.rows * some.cols, y.column(first));
+    }
     offload(Lane::io, [&] { product.x = turned(y).buffer(), product.x_sha256 = sha256(product.x.view()); });
     return product;
   }

@@ -55,7 +55,7 @@ void allocate(Factors& factors, std::vector<lu::TileId> tiles, const Services& s
   const Bytes working =
       scheduler::working_memory(factors.bytes() + resident, factors.panels_of(unfinished), 1);
   const Bytes room =
-      services.directory.self().memory - working - factors.resident_bytes - factors.others_bytes;
+      services.directory.self().memory - working - factors.resident_bytes - factors.others_bytes();
 
   std::ranges::stable_sort(tiles, {}, &lu::TileId::column);
   auto first_resident = tiles.begin();
@@ -120,6 +120,13 @@ Bytes Factors::memory_while_factoring() const {
   return resident_bytes + std::max(slab_bytes(), working - scheduler::working_memory(0));
 }
 
+// Tiles that were spilled take none.
+void Factors::charge(Worth worth) {
+  account->set_worth(worth);
+  account->set_held(in_use ? memory_while_factoring() + model_bytes
+                           : std::min(memory_at_rest(), resident_bytes + slab_bytes()));
+}
+
 void Factors::describe(wire::FoundFactors& found) const {
   *found.mutable_layout() = encode(shard.layout);
   found.set_tiles(std::ssize(shard.tiles));
@@ -159,7 +166,7 @@ Buffer spill(Bytes size, const Services& services) {
 
 // By now the engine has given up most of the working memory.
 Buffer allocate_slab(Factors& factors, Bytes size, Bytes earlier, const Services& services) {
-  const Bytes in_use = factors.resident_bytes + earlier + factors.others_bytes;
+  const Bytes in_use = factors.resident_bytes + earlier + factors.others_bytes();
   if (in_use + size + scheduler::kFixedWorkingMemory / 2 <= services.directory.self().memory)
     return take_memory(factors, size);
   probe("solve.spilled_slab");
@@ -216,7 +223,7 @@ Bytes engine_window(const Factors& factors, Bytes memory, Bytes slabs) {
   const Bytes tiles = factors.bytes();
   const Bytes saved = tiles * kNumberBytes / number_bytes(factors.attempt.precision()) - tiles;
   const Bytes spare =
-      memory - factors.resident_bytes - factors.others_bytes - scheduler::working_memory(tiles);
+      memory - factors.resident_bytes - factors.others_bytes() - scheduler::working_memory(tiles);
   const scheduler::Panels panels = factors.panels_of(unfinished_tiles(factors));
   const Bytes usual = kLeastWindow + tiles / 4 + std::clamp<Bytes>(spare - slabs, 0, saved) / 2;
   const Bytes free = kLeastWindow + std::max<Bytes>(0, tiles / 4 + spare - slabs) - panels.of_tournaments();

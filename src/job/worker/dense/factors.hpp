@@ -27,6 +27,7 @@ struct Factors final : HeldFactors {
       : HeldFactors(std::move(of), std::move(matrix_key)), shard(std::move(layout)) {}
 
   bool complete() const override { return shard.log.steps() == shard.layout.steps(); }
+  void charge(Worth worth) override;
   Bytes memory_at_rest() const override { return bytes() + slab_bytes(); }
   Bytes memory_while_factoring() const override;
   Bytes memory_while_refining() const override;

@@ -131,7 +131,7 @@ void Compressor::restore(Index strip) {
   const pb::Blob& saved = tasks_.at(strip).saved;
   if (!is_below(saved.size() - 1, services_.directory.self().memory)) return;
   const auto turn = strips_.acquire(), share = memory_.acquire(saved.size());
-  if (!factors_.has_spare_room(2 * saved.size(), services_.directory.self().memory)) return;
+  if (!factors_.has_spare_room(2 * saved.size())) return;
   const auto bytes = services_.store.get_blob(saved);
   if (!bytes) return;
   Strip restored;
@@ -161,13 +161,12 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
 }
 
 void Compressor::claim_room(Bytes more, Index strip, Purpose purpose) {
-  const Bytes memory = services_.directory.self().memory;
-  if (purpose == Purpose::fine && !factors_.has_spare_room(more, memory)) {
+  if (purpose == Purpose::fine && !factors_.has_spare_room(more)) {
     factors_.gathering.erase(strip);
     throw Failure(error(Code::unavailable, "{} has no room for fine tiles", peers_[peers_.self()].name()));
   }
   // The coordinator hears of a shortage, and ends the epoch.
-  if (!factors_.has_room(more, memory)) changed_.wait([] { return false; });
+  if (!factors_.claim_room(std::max<Bytes>(0, more))) changed_.wait([] { return false; });
 }
 
 std::optional<Index> Compressor::compress_from_model(Index strip, Purpose purpose) {

@@ -1,7 +1,6 @@
 #include "job/worker/low_rank/factors.hpp"
 
 #include "core/probe.hpp"
-#include "job/worker/session/process_memory.hpp"
 #include "scheduler/memory_model.hpp"
 
 namespace farsolve::job::low_rank {
@@ -9,13 +8,12 @@ namespace {
 
 // For multipliers that wait to be used. Unpacked, and with those whose updates are put off, they take more.
 constexpr Index kMemoryPerWindow = 32;
-// Of a worker's memory, for the factors of all its jobs.
-constexpr double kMostMemory = 0.75;
-// For the code, the sockets, and the tasks and messages that are under way.
-constexpr Bytes kLeastReserve = 40 * kMiB, kMostReserve = 512 * kMiB, kMemoryPerReserve = 10;
 // A step is unpacked, relayed, encoded and given parity without asking for room.
 constexpr Bytes kPanelsUnderWay = 6, kMemoryPerPanelsUnderWay = 6;
-constexpr Bytes kBlameless = 16 * kMiB;
+// Uploads and requests that hold less than this part of the memory crowd out no job.
+constexpr Bytes kMemoryPerFewRequests = 32;
+// The job that is due first outwaits the others, which go back to the queue and leave it their room.
+constexpr Seconds kPatienceOfFirst{20}, kPatienceOfOthers{2};
 
 }  // namespace
 
@@ -85,35 +83,69 @@ Bytes Factors::memory_at_rest() const {
   return size;
 }
 
-bool Factors::has_room(Bytes more, Bytes memory) {
-  if (shortage != Shortage::none) return false;
-  if (has_spare_room(more, memory)) return true;
-  if (!fine.strips.empty() || !fine.patches.empty()) probe("low_rank.dropped_fine_copy");
-  fine.strips.clear();
-  if (!has_spare_room(more, memory)) fine.patches.clear();
-  shortage = shortage_with(more - fine.filling, memory);
-  return shortage == Shortage::none;
+void Factors::charge_to(MemoryLedger& ledger) {
+  ledger_ = &ledger;
+  fine_account_.emplace(&ledger, Worth::dear, [this] { drop_some_of_fine_copy(); });
 }
 
-bool Factors::has_spare_room(Bytes more, Bytes memory) {
-  return shortage == Shortage::none && shortage_with(more, memory) == Shortage::none;
-}
-
-Factors::Shortage Factors::shortage_with(Bytes more, Bytes memory) {
-  const Bytes own = memory_at_rest() + more, all = own + others_bytes + peers_bytes();
-  // Gathered rows do not grow, so they need no margin.
-  const Bytes most = gathering.empty() ? Bytes(kMostMemory * double(memory)) : memory;
-  // The process takes more than is counted here, by up to as much again. Small factors are not to blame.
-  const Bytes blameless = std::max(kBlameless, (memory - scheduler::working_memory(0)) / 2);
+void Factors::charge(Worth worth) {
+  const Bytes apart = worth == Worth::needed ? fine.size() : 0;
+  needed_ = memory_at_rest() - apart;
   Bytes largest_panel = 0;
   for (const auto& [step, panel] : panels) largest_panel = std::max(largest_panel, panel.size());
-  const Bytes reserve = std::clamp(memory / kMemoryPerReserve, kLeastReserve, kMostReserve) +
-                        std::min(kPanelsUnderWay * largest_panel, memory / kMemoryPerPanelsUnderWay);
-  const auto is_full = [&] { return all > blameless && process_outgrows(memory - reserve - more); };
-  bool full = is_full();
-  while (full && drop_a_cache()) full = is_full();
-  if (own > most || (full && own > blameless && !has_neighbours())) return Shortage::own;
-  return all > most || full ? Shortage::crowded : Shortage::none;
+  const Bytes under_way =
+      solved ? 0 : std::min(kPanelsUnderWay * largest_panel, ledger_->memory() / kMemoryPerPanelsUnderWay);
+  account->set_worth(worth);
+  account->set_held(needed_ + (in_use ? under_way + model_bytes : 0));
+  fine_account_->set_held(apart);
+}
+
+// Strips can be made again.
+void Factors::drop_some_of_fine_copy() {
+  if (!fine.strips.empty() || !fine.patches.empty()) {
+    probe("low_rank.dropped_fine_copy");
+    shortage_for_copy = shortage_with(fine.size());
+    fine.strips.empty() ? fine.patches.clear() : fine.strips.clear();
+  }
+  fine_account_->set_held(fine.size());
+}
+
+MemoryLedger::Permit Factors::claim_room(Bytes more) {
+  return claim_room(more, keeper.is_due_first() ? kPatienceOfFirst : kPatienceOfOthers);
+}
+
+bool Factors::has_room() { return claim_room(0, Seconds(0)) != nullptr; }
+
+MemoryLedger::Permit Factors::claim_room(Bytes more, Seconds patience) {
+  if (shortage != Shortage::none) return nullptr;
+  const auto claim = std::make_shared<MemoryAccount>(ledger_, Worth::needed);
+  if (!ledger_) return claim;
+  keeper.settle();
+  // What asks for nothing must not wait behind others, since it may be about to give memory back.
+  const bool fits = (more == 0 && claim->take(0)) ||
+                    (needed_ + arriving_ + more <= ledger_->capacity() &&
+                     claim->take(more, due, shortage_with(more) == Shortage::own ? std::min(patience, kPatienceOfOthers) : patience));
+  if (!fits && shortage == Shortage::none) shortage = shortage_with(more), keeper.note_shortage();
+  if (shortage != Shortage::none) return nullptr;
+  arriving_ += more;
+  return {claim.get(), [this, claim, more](void*) { arriving_ -= more; }};
+}
+
+bool Factors::has_spare_room(Bytes more) {
+  keeper.settle();
+  if (shortage == Shortage::none && (!ledger_ || fine_account_->take(more))) return true;
+  shortage_for_copy = shortage != Shortage::none ? shortage : shortage_with(fine.size() + more);
+  return false;
+}
+
+// Whose fault it is, if `more` does not fit. The process may take as much again as is counted, so factors
+// that are smaller than that are not to blame.
+Factors::Shortage Factors::shortage_with(Bytes more) const {
+  const Bytes own = needed_ + arriving_ + more;
+  const bool is_large = own > (ledger_->memory() - scheduler::working_memory(0)) / 2;
+  const Bytes others = ledger_->held(Worth::needed) - account->held() - arriving_;
+  const bool is_alone = !keeper.has_neighbours() && others < ledger_->memory() / kMemoryPerFewRequests;
+  return own > ledger_->capacity() || (is_large && is_alone) ? Shortage::own : Shortage::crowded;
 }
 
 void Factors::describe(wire::FoundFactors& found) const {

@@ -49,15 +49,21 @@ struct Factors final : HeldFactors {
   void begin_ring(std::shared_ptr<const Tiling> of, bool is_root, PanelDigest digest, Accuracy accuracy,
                   Bytes memory);
 
-  // Whether `more` fits beside what it has, in a worker's `memory`. If not, the shortage lasts for the epoch.
-  bool has_room(Bytes more, Bytes memory);
-  // The same for the fine copy, which causes no shortage.
-  bool has_spare_room(Bytes more, Bytes memory);
+  // Opens the account of the fine copy. Without a ledger there is room for everything.
+  void charge_to(MemoryLedger& ledger);
+  // Room for `more`, while the result lives. It waits for a while in a fiber. Null means a shortage, which
+  // lasts for the epoch.
+  MemoryLedger::Permit claim_room(Bytes more);
+  // The same for what it has already, without waiting.
+  bool has_room();
+  // For the fine copy, which causes no shortage. It never waits.
+  bool has_spare_room(Bytes more);
 
   bool complete() const override { return solved; }
   Bytes memory_at_rest() const override;
   Bytes memory_while_factoring() const override { return std::max(expected_bytes, memory_at_rest()); }
   Bytes memory_while_refining() const override { return memory_at_rest(); }
+  void charge(Worth worth) override;
   void describe(wire::FoundFactors& found) const override;
   void describe(const wire::Fence& fence, wire::SurvivingState& surviving) override;
 
@@ -78,18 +84,27 @@ struct Factors final : HeldFactors {
   Index n = 0;               // of their matrix, which a job that borrows them may have appended to
   Bytes expected_bytes = 0;  // at the most, while the strips are gathered
   bool solved = false;       // with these factors, of which only the slabs remain
-  // Of its worker: drops something that no running job needs, if there is any; and whether other jobs are
-  // running.
-  std::function<bool()> drop_a_cache = [] { return false; }, has_neighbours = [] { return false; };
-  // What the other low-rank jobs hold now. They are not among `others_bytes`, since they grow and shrink.
-  std::function<Bytes()> peers_bytes = [] { return Bytes(0); };
+  double due = 0;  // of the job that uses them
+  // What their worker does for them.
+  struct Keeper {
+    std::function<void()> settle = [] {};  // charges all factors as they are now
+    std::function<bool()> has_neighbours = [] { return false; }, is_due_first = [] { return true; };
+    std::function<void()> note_shortage = [] {};
+  } keeper;
   // While the store catches up, no round of a strip and no skeleton task begins.
   bool is_held_back = false;
   Signal let_go;
   enum class Shortage { none, crowded, own } shortage = Shortage::none;
+  Shortage shortage_for_copy = Shortage::none;  // the latest of the epoch
 
  private:
-  Shortage shortage_with(Bytes more, Bytes memory);
+  void drop_some_of_fine_copy();
+  Shortage shortage_with(Bytes more) const;
+  MemoryLedger::Permit claim_room(Bytes more, Seconds patience);
+
+  MemoryLedger* ledger_ = nullptr;
+  std::optional<MemoryAccount> fine_account_;
+  Bytes needed_ = 0, arriving_ = 0;  // without the fine copy: at the latest charge, and under permits
 };
 
 }  // namespace farsolve::job::low_rank

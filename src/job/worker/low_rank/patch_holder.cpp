@@ -50,7 +50,7 @@ void PatchHolder::fill(const wire::FillPatch& request, const std::function<void(
     const Buffer joined = peers_.ask_any(sources[i], kPatience, ask).value();
     fetched[i] = split_buffers(joined, std::ssize(patch.columns));
     size += joined.size(), fine.filling += joined.size();
-    if (!factors_.has_spare_room(0, services_.directory.self().memory))
+    if (!factors_.has_spare_room(0))
       throw Failure(error(Code::unavailable, "{} has no room for a patch", peers_[peers_.self()].name()));
   }).value();
   offload(Lane::compute, [&] {

@@ -40,7 +40,7 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
                     {plan.links().data(), std::size_t(plan.links_size())},
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());
-  factors_->shortage = Factors::Shortage::none;
+  factors_->shortage = factors_->shortage_for_copy = Factors::Shortage::none;
   factors_->is_held_back = false;
   if (plan.attempt().reused_factors()) input().read_ahead();  // or else the compression reads them
 }
@@ -321,7 +321,9 @@ wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
   poll_reply.set_reading_bytes_per_s(input().reading_bytes_per_s());
   if (shelves_) shelves_->report(poll_reply);
   poll_reply.set_out_of_memory(factors_->shortage != Factors::Shortage::none);
-  poll_reply.set_crowded(factors_->shortage == Factors::Shortage::crowded);
+  poll_reply.set_lacked_room_for_copy(factors_->shortage_for_copy != Factors::Shortage::none);
+  poll_reply.set_crowded((poll_reply.out_of_memory() ? factors_->shortage : factors_->shortage_for_copy) ==
+                         Factors::Shortage::crowded);
   return poll_reply;
 }
 

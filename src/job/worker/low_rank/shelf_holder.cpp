@@ -46,8 +46,8 @@ void ShelfHolder::fill(Index shelf) {
     const GroupId id = plan.group_at(number);
     const Bytes more = factors_.rounds->has(factors_of(id)) ? 0 : plan.seals()[number].size;
     // The coordinator hears of it, and ends the epoch.
-    if (more > 0 && !factors_.has_room(more, services_.directory.self().memory))
-      changed_.wait([] { return false; });
+    const auto room = more > 0 ? factors_.claim_room(more) : nullptr;
+    if (more > 0 && !room) changed_.wait([] { return false; });
     const Level& level = plan.level(id.level);
     lu::skeleton::GroupFactors factors(
         level, host_.obtain_factors(number, holders_[shelf], partner)[lu::skeleton::kFactors]);

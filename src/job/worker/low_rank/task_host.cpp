@@ -319,9 +319,9 @@ Semaphore::Permit TaskHost::await_room_to_gather(Index level, Index blocks) {
   const Bytes memory = services_.directory.self().memory, size = 1 + blocks * block_bytes(level);
   const auto permit =
       gathering_.try_emplace(level, 1 + memory / kMemoryPerGathering).first->second.acquire(size);
-  if (!factors_.has_room(arriving_ + size, memory)) changed_.wait([] { return false; });
-  arriving_ += size;
-  return {nullptr, [this, size, permit](void*) { arriving_ -= size; }};
+  const auto room = factors_.claim_room(size);
+  if (!room) changed_.wait([] { return false; });
+  return {nullptr, [room, permit](void*) {}};
 }
 
 Buffer TaskHost::outcome(Index number) {
@@ -436,13 +436,13 @@ Results TaskHost::merge_strip(TaskId task) {
 // The most urgent of the waiting tasks gets the next free thread. Without room, none does, until the
 // coordinator has heard of that and ends the epoch.
 void TaskHost::compute(TaskId task, std::string_view name, const std::function<void()>& work) {
+  if (!factors_.claim_room(0)) changed_.wait([] { return false; });
   const auto urgency = urgency_of(plan(), task);
   {
     const auto place = waiting_for_thread_.insert(urgency);
     const std::shared_ptr<void> leave(nullptr, [&](void*) { waiting_for_thread_.erase(place); });
     changed_.wait([&] { return free_threads_ > 0 && *waiting_for_thread_.begin() == urgency; });
   }
-  if (!factors_.has_room(0, services_.directory.self().memory)) changed_.wait([] { return false; });
   --free_threads_;
   changed_.notify();
   const std::shared_ptr<void> give_back(nullptr, [this](void*) { ++free_threads_, changed_.notify(); });

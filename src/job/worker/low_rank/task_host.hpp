@@ -84,7 +84,6 @@ class TaskHost {
   std::map<Index, Semaphore> gathering_;  // by level, since one level's tiles wait for those of the last
   std::pair<Index, Index> latest_round_;  // level and colour, of the eliminations that it has had results of
   Instant chain_passed_at_;
-  Bytes arriving_ = 0;
   Index surveys_ahead_ = 0;
   bool abandoned_ = false;
   bool differs_ = false;

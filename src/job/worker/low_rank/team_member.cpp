@@ -68,11 +68,9 @@ void TeamMember::spawn(std::function<void()> body) {
   });
 }
 
-bool TeamMember::has_room(Bytes more) { return factors_.has_room(more, services_.directory.self().memory); }
-
 // Without it, this waits until the coordinator has heard and ends the epoch. Polls can be seconds apart.
 void TeamMember::await_room(Bytes more) {
-  if (has_room(more)) return;
+  if (more > 0 ? factors_.claim_room(more) != nullptr : factors_.has_room()) return;
   changed_.notify();
   changed_.wait([] { return false; });
 }
@@ -299,7 +297,7 @@ void TeamMember::report(const wire::Poll& request, Seconds interval, wire::PollR
            (known < std::ssize(reports_) && engine_.columns().empty());
   });
   status_.value();
-  told_of_shortage_ = !has_room();
+  told_of_shortage_ = !factors_.has_room();
   for (const wire::PanelReport& report : std::span(reports_).subspan(known))
     *poll_reply.add_panels() = report;
   if (const auto step = engine_.disagreement()) poll_reply.set_disagreement_at(*step);

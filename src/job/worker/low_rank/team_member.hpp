@@ -33,7 +33,6 @@ class TeamMember {
  private:
   void check_holdings() const;
   void spawn(std::function<void()> body);
-  bool has_room(Bytes more = 0);
   void await_room(Bytes more = 0);
   void fetch_tiles(const std::vector<Index>& columns);
   void fetch_multipliers();

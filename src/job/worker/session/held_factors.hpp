@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
+#include "core/runtime/memory_ledger.hpp"
 #include "farsolve/solve.pb.h"
 #include "numeric/scaling.hpp"
 
@@ -20,6 +22,8 @@ struct HeldFactors {
   virtual Bytes memory_at_rest() const = 0;
   virtual Bytes memory_while_factoring() const = 0;
   virtual Bytes memory_while_refining() const = 0;
+  // Brings its accounts up to date.
+  virtual void charge(Worth worth) = 0;
   // For a coordinator: of a job that looks for finished factors, and of a new epoch of this attempt.
   virtual void describe(pb::solving::FoundFactors& found) const = 0;
   virtual void describe(const pb::solving::Fence& fence, pb::solving::SurvivingState& surviving) = 0;
@@ -28,7 +32,9 @@ struct HeldFactors {
   std::string matrix;
   std::string matrix_bucket;
   std::optional<numeric::Scaling> scaling;
-  Bytes others_bytes = 0;  // of the worker's memory, in use by other running jobs and by models
+  // Of the worker's memory, what other running jobs and models take now.
+  std::function<Bytes()> others_bytes = [] { return Bytes(0); };
+  std::optional<MemoryAccount> account;  // from when a worker has taken them
   Bytes model_bytes = 0;   // of its own model's processes, while it is in use
   Bytes planned_bytes =
       0;  // likewise: of its tiles and those processes at their peak, beyond the fixed working memory

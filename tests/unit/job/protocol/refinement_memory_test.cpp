@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/runtime/memory_ledger.hpp"
 #include "tests/world/world.hpp"
 
 namespace farsolve::job {
@@ -17,7 +18,8 @@ class Batches : public testing::Test {
   pb::Job job;
   pb::Attempt attempt;
   Bytes factors = 0;
-  RefinementMemory memory{kMemory, [this] { return factors; }};
+  MemoryLedger ledger{kMemory};
+  RefinementMemory memory{ledger, [this] { return factors; }};
   world::World world{1};
 };
 
@@ -44,6 +46,19 @@ TEST_F(Batches, LowRankFactorsGetTwelveDirectionsForEachLoadAndForTheFirstBatchs
       EXPECT_GE(grant.direction_bytes, columns * 12 * 2 * job.n() * 8);
       EXPECT_LE(columns * memory_per_rhs(job, attempt), kMemory / 6);
     }
+  });
+}
+
+TEST_F(Batches, AreChargedToTheLedgerAndCachesGiveWayToThem) {
+  world.run([&] {
+    MemoryAccount cache(&ledger, Worth::idle, [&] { cache.set_held(0); });
+    ASSERT_TRUE(cache.take(cache.room()));
+    {
+      const auto grant = memory.acquire(job, attempt, 100);
+      EXPECT_GE(ledger.held(Worth::needed), grant.rhs_count * memory_per_rhs(job, attempt));
+      EXPECT_EQ(cache.held(), 0);
+    }
+    EXPECT_EQ(ledger.planned(), 0);
   });
 }
 

@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "job/worker/factor_cache.hpp"
-#include "job/worker/session/process_memory.hpp"
 #include "lu/dense/engine.hpp"
 #include "scheduler/cost_model.hpp"
 #include "scheduler/memory_model.hpp"
@@ -176,15 +175,15 @@ TEST(EngineWindow, ThePanelsOfTheFullSizeFitAfterTheLossOfASiteOrAMinority) {
 }
 
 TEST(FactorCache, ALoadCaseThatFailsLeavesTheTilesOfAJobThatIsSetAside) {
-  MemoryLedger spare(kGiB);
-  FactorCache cache(1, spare, [] { return std::set<FactorsId>(); });
+  MemoryLedger ledger(kGiB);
+  FactorCache cache(1, ledger, [] { return std::set<FactorsId>(); });
   const auto run = [&](const std::string& job_id) {
     wire::Prepare plan;
     plan.set_job_id(job_id);
     plan.mutable_attempt()->set_factors(1);
     plan.mutable_attempt()->set_precision(pb::FP64);
     *plan.mutable_layout() = encode(lu::Layout(1, 1, 1, {0}));
-    cache.take(plan, kGiB);
+    cache.take(plan);
   };
   run("job");
   cache.set_aside(1);
@@ -211,16 +210,16 @@ TEST(FactorCache, EarlierFactorsMakeWayForTheSlabsOfSinglePrecision) {
     return plan;
   };
   const auto are_kept = [&](Bytes memory) {
-    MemoryLedger spare(memory);
-    FactorCache cache(1, spare, [] { return std::set<FactorsId>(); });
+    MemoryLedger ledger(memory);
+    FactorCache cache(1, ledger, [] { return std::set<FactorsId>(); });
     {
-      const auto earlier = cache.take(plan_of(kSmall), memory);
+      const auto earlier = cache.take(plan_of(kSmall));
       earlier->shard.tiles[{}].elements = Buffer::allocate(kSmall * kSmall * 4);
       std::vector<Index> rows(kSmall);
       std::iota(rows.begin(), rows.end(), 0);
       earlier->shard.log.extend(rows);
     }
-    cache.take(plan_of(kLarge), memory);
+    cache.take(plan_of(kLarge));
     return cache.all().contains(kSmall);
   };
   const Bytes with_slabs = (kSmall * kSmall + 2 * kLarge * kLarge) * 4 + scheduler::working_memory(0);
@@ -234,22 +233,24 @@ class FullProcess : public testing::Test {
   static constexpr Bytes kMemory = 600 * kMiB, kMore = 200 * kMiB;
   using Shortage = low_rank::Factors::Shortage;
 
-  FullProcess() { measured = &cache; }
-  ~FullProcess() override { process_outgrows = measure; }
+  FullProcess() { ledger.set_gauge([this](bool) { return cache.all().size() > most_factors ? kMemory : 0; }); }
 
   std::shared_ptr<low_rank::Factors> take(FactorsId id) {
     wire::PrepareLowRank plan;
     plan.set_n(8), plan.add_worker_group(), plan.set_matrix(std::to_string(id));
     plan.mutable_attempt()->set_method(pb::LOW_RANK), plan.mutable_attempt()->set_factors(id);
-    return cache.take(plan, kMemory);
+    return cache.take(plan);
   }
 
-  static inline const FactorCache* measured = nullptr;
+  // Of so much memory, which is never touched.
+  static void give_tiles(low_rank::Factors& factors, Bytes size) {
+    auto& gathering = factors.gathering[0] = std::make_shared<low_rank::Gathering>(XX);
+  }
+
+  std::size_t most_factors = 1;
   std::set<FactorsId> running;
-  MemoryLedger spare{kMemory};
-  FactorCache cache{1, spare, [this] { return running; }};
-  bool (*const measure)(Bytes) = std::exchange(process_outgrows,
-                                               [](Bytes) { return measured->all().size() > 1; });
+  MemoryLedger ledger{kMemory};
+  FactorCache cache{1, ledger, [this] { return running; }};
   world::World world;
 };
 
@@ -258,7 +259,7 @@ TEST_F(FullProcess, DropsEndedJobsFactorsBeforeItBlamesARunningJob) {
     take(1)->solved = true;
     const auto factors = take(2);
     ASSERT_EQ(cache.all().size(), 2);
-    EXPECT_TRUE(factors->has_room(kMore, kMemory));
+    EXPECT_TRUE(factors->claim_room(kMore));
     EXPECT_FALSE(cache.all().contains(1));
   });
 }
@@ -286,11 +287,11 @@ TEST_F(FullProcess, DoesNotBlameAJobForTheFactorsOfANeighbourThatHasEnded) {
     sleep_for(Seconds(1));
     take(2)->solved = true;
     running = {1, 2};
-    EXPECT_FALSE(factors->has_room(kMore, kMemory));
+    EXPECT_FALSE(factors->claim_room(kMore));
     EXPECT_EQ(factors->shortage, Shortage::crowded);
     running = {1};
     factors->shortage = Shortage::none;
-    EXPECT_TRUE(factors->has_room(kMore, kMemory));
+    EXPECT_TRUE(factors->claim_room(kMore));
   });
 }
 
@@ -301,11 +302,11 @@ TEST_F(FullProcess, DropsTheLowRankTilesOfAJobThatWaitsOnlyAfterTheCaches) {
     cache.set_aside(1);
     take(2)->solved = true;
     const auto factors = take(3);
-    EXPECT_TRUE(factors->has_room(kMore, kMemory));
+    EXPECT_TRUE(factors->claim_room(kMore));
     EXPECT_TRUE(cache.all().contains(1));
     running = {3, 4};
     const auto neighbour = take(4);
-    EXPECT_TRUE(factors->has_room(kMore, kMemory));
+    EXPECT_TRUE(factors->claim_room(kMore));
     EXPECT_FALSE(cache.all().contains(1));
   });
 }
@@ -316,9 +317,9 @@ TEST_F(FullProcess, CountsWhatALowRankNeighbourHoldsNow) {
     const auto neighbour = take(1);
     neighbour->expected_bytes = kMemory;
     const auto factors = take(2);
-    EXPECT_TRUE(factors->has_room(kMore, kMemory));
+    EXPECT_TRUE(factors->claim_room(kMore));
     neighbour->fine.filling = kMemory / 2;
-    EXPECT_FALSE(factors->has_room(kMore, kMemory));
+    EXPECT_FALSE(factors->claim_room(kMore));
     EXPECT_EQ(factors->shortage, Shortage::crowded);
   });
 }
@@ -329,11 +330,11 @@ TEST_F(FullProcess, HasTheTilesOfAJobThatIsSetAsideEvictedBeforeItBlamesARunning
     const lu::Layout layout(8, 8, 8, {0});
     plan.set_job_id("aside"), plan.mutable_attempt()->set_factors(1), plan.add_holders(0);
     *plan.mutable_layout() = encode(layout);
-    cache.take(plan, kMemory)->shard.tiles[{}].elements = Buffer::allocate(8 * 8 * 4);
+    cache.take(plan)->shard.tiles[{}].elements = Buffer::allocate(8 * 8 * 4);
     cache.set_aside(1);
     auto factors = take(2);
     ASSERT_EQ(cache.next_to_evict(), nullptr) << "they seem to fit";
-    EXPECT_FALSE(factors->has_room(kMore, kMemory));
+    EXPECT_FALSE(factors->claim_room(kMore));
     EXPECT_EQ(factors->shortage, Shortage::crowded);
 
     factors.reset();
@@ -341,7 +342,7 @@ TEST_F(FullProcess, HasTheTilesOfAJobThatIsSetAsideEvictedBeforeItBlamesARunning
     take(2);
     EXPECT_EQ(cache.next_to_evict(), cache.all().at(1));
 
-    cache.take(plan, kMemory);
+    cache.take(plan);
     cache.set_aside(1);
     take(3);
     EXPECT_EQ(cache.next_to_evict(), nullptr) << "their job has been back since";
@@ -353,11 +354,11 @@ TEST_F(FullProcess, DoesNotBlameAJobForTheTilesOfOneThatIsSetAside) {
     wire::Prepare plan;
     plan.mutable_attempt()->set_factors(1);
     *plan.mutable_layout() = encode(lu::Layout(1, 1, 1, {0}));
-    cache.take(plan, kMemory)->shard.tiles[{}].elements = Buffer::allocate(kPageSize);
+    cache.take(plan)->shard.tiles[{}].elements = Buffer::allocate(kPageSize);
     cache.set_aside(1);
     const auto factors = take(2);
     ASSERT_TRUE(cache.all().contains(1));
-    EXPECT_FALSE(factors->has_room(kMore, kMemory));
+    EXPECT_FALSE(factors->claim_room(kMore));
     EXPECT_EQ(factors->shortage, Shortage::crowded);
   });
 }
@@ -366,7 +367,7 @@ TEST_F(FullProcess, HasAJobWaitForANeighbourThatCameAfterIt) {
   world.run([&] {
     const auto factors = take(1), neighbour = take(2);
     neighbour->solved = true;
-    EXPECT_FALSE(factors->has_room(kMore, kMemory));
+    EXPECT_FALSE(factors->claim_room(kMore));
     EXPECT_EQ(factors->shortage, Shortage::crowded);
     EXPECT_TRUE(cache.all().contains(2));
   });

@@ -255,12 +255,12 @@ TEST_F(LongStage, RoundsThatRunShortOfMemoryStopAndAreTakenUpLater) {
   cluster.run([&] {
     submit(pb::LOW_RANK, 1200, "parter", Seconds(0.5));
     run_until([](const pb::Job& job) { return job.progress().early().tasks() > 0; });
-    const auto starve = [](const job::HeldFactors& factors, Epoch) {
-      const_cast<job::HeldFactors&>(factors).others_bytes = kGiB;
-    };
-    cluster.at("b2", [&](Worker& worker) { return worker.solver().inspect(starve), Status(); }).value();
+    MemoryLedger::Permit others;
+    const auto starve = [&](Worker& worker) { return others = worker.services().memory.note(cluster.memory), Status(); };
+    cluster.at("b2", starve).value();
     EXPECT_TRUE(eventually([&] { return control::is_paused(job()); }, Seconds(30)));
     EXPECT_TRUE(job().reason().find("taken the memory of b2") != std::string::npos) << job().reason();
+    others.reset();
     set_work_time(Seconds(0.001));
     EXPECT_TRUE(eventually([&] { return job().state() == pb::SOLVED; }, Seconds(300)));
   });

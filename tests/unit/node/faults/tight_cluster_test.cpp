@@ -6,7 +6,6 @@
 #include "core/api/buckets.hpp"
 #include "farsolve/control.pb.h"
 #include "job/worker/dense/factors.hpp"
-#include "job/worker/session/process_memory.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "scheduler/memory_model.hpp"
@@ -567,8 +566,12 @@ TEST_F(TightCluster, LowRankFactorsThatFillTheProcessWhileAMinorityIsDownWaitFor
   system.submission.options.set_method(pb::LOW_RANK);
   system.submission.options.set_panel_width(128);
   cluster.memory = scheduler::working_memory(0) + 24 * kMiB;
-  const auto measure = std::exchange(job::process_outgrows, [](Bytes) { return true; });
+  bool is_full = true;
+  const auto fill = [&](Worker& worker) {
+    return worker.services().memory.set_gauge([&](bool) { return is_full ? cluster.memory : 0; }), Status();
+  };
   cluster.run([&] {
+    for (const char* name : kWorkers) cluster.at(name, fill).value();
     cluster.upload("a1", system).value();
     for (const char* name : {"b2", "c2", "d2"}) cluster.world.node(name).crash();
     sleep_for(Seconds(15));
@@ -578,10 +581,9 @@ TEST_F(TightCluster, LowRankFactorsThatFillTheProcessWhileAMinorityIsDownWaitFor
     ASSERT_EQ(job().state(), pb::QUEUED) << job().reason();
     EXPECT_NE(job().reason().find("outgrew the memory"), std::string::npos) << job().reason();
     for (const char* name : {"b2", "c2", "d2"}) cluster.world.node(name).restart();
-    job::process_outgrows = measure;
+    is_full = false;
     EXPECT_TRUE(gets_solved());
   });
-  job::process_outgrows = measure;
 }
 
 TEST_F(TightCluster, ALowRankJobThatAnotherCrowdsOutIsSolvedAfterIt) {
