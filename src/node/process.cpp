@@ -154,7 +154,9 @@ class RealWorker {
         loop, config.api_address, net::tls::Context::for_api(config.tls),
         [this](const HttpRequest& request) { return api_.handle(request); }, config.settings.threads,
         intake_memory(worker_.members().self()) / 2);
-    memory_is_short = [this] { return leaves_uploads_short(worker_.services().memory, worker_.members().self()); };
+    memory_is_short = [this] {
+      return leaves_uploads_short(worker_.services().memory, worker_.members().self());
+    };
     worker_.services().memory.set_gauge(size_of_process);
     cores_are_busy = CoreMeter(config.settings.threads);
   }

@@ -34,8 +34,7 @@ void check(const wire::SolveHeld& request, const Buffer& b) {
 
 class HeldSolves::Host {
  public:
-  explicit Host(const Services& services)
-      : services_(services), residents_(services) {
+  explicit Host(const Services& services) : services_(services), residents_(services) {
     registrations_ = {
         services.rpc.serve<wire::SolveHeld, wire::SolvedHeld>(std::bind_front(&Host::serve, this)),
         services.rpc.serve<wire::GetFactorBlock, wire::FactorBlock>(
@@ -136,8 +135,7 @@ class HeldSolves::Host {
   std::vector<Rpc::Registration> registrations_;
 };
 
-HeldSolves::HeldSolves(Services services)
-    : services_(services), host_(std::make_unique<Host>(services_)) {}
+HeldSolves::HeldSolves(Services services) : services_(services), host_(std::make_unique<Host>(services_)) {}
 HeldSolves::~HeldSolves() = default;
 
 Bytes HeldSolves::resident_bytes() const { return host_->resident_bytes(); }

@@ -83,10 +83,11 @@ std::shared_ptr<Residents::Resident> Residents::use(const wire::SolveHeld& reque
     const bool copies = services_.directory.self().threads <= kMostThreadsToCopy;
     const auto image = std::make_shared<FactorImage>(name, copies ? request.predecessor() : "");
     const auto fresh = std::make_shared<Resident>(Resident{job, *precision, image});
-    fresh->account = std::make_unique<MemoryAccount>(&services_.memory, Worth::handy, [this, own = fresh.get()] {
-      probe("held.resident_made_way");
-      evict(*std::shared_ptr(residents_.at(key_of(own->job))));
-    });
+    fresh->account =
+        std::make_unique<MemoryAccount>(&services_.memory, Worth::handy, [this, own = fresh.get()] {
+          probe("held.resident_made_way");
+          evict(*std::shared_ptr(residents_.at(key_of(own->job))));
+        });
     if (!fresh->account->take(resident_size(job, *precision))) return nullptr;
     residents_[key_of(job)] = fresh;
     size_ += resident_size(job, *precision);
@@ -123,8 +124,7 @@ void Residents::watch() {
   for (; !residents_.empty(); sleep_for(kBetweenLooks)) {
     for (const auto& [key, resident] : std::map(residents_)) {
       if (!is_busy(*resident)) resident->account->set_worth(Worth::idle);
-      if (resident->users == 0 && now() - resident->used_at > resident->longest_idle)
-        evict(*resident);
+      if (resident->users == 0 && now() - resident->used_at > resident->longest_idle) evict(*resident);
     }
   }
   is_watching_ = false;

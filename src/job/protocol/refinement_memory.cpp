@@ -63,7 +63,8 @@ Bytes rhs_spill(Bytes rhs_size, Bytes memory) {
 }
 
 RefinementMemory::RefinementMemory(MemoryLedger& ledger, std::function<Bytes()> factor_bytes)
-    : ledger_(ledger), memory_(ledger.memory()),
+    : ledger_(ledger),
+      memory_(ledger.memory()),
       capacity_(std::max<Bytes>(1, memory_ / kMemoryPerCapacity)),
       factor_bytes_(std::move(factor_bytes)),
       turns_(capacity_),

@@ -55,8 +55,7 @@ wire::FoundFactors FactorCache::find_finished(const wire::FindFactors& request) 
 }
 
 template <class Kind, class Plan>
-std::shared_ptr<Kind> FactorCache::take(const Plan& plan,
-                                        const std::function<std::shared_ptr<Kind>()>& make,
+std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::function<std::shared_ptr<Kind>()>& make,
                                         const std::function<Need(const Kind&)>& size_of) {
   const FactorsId id = plan.attempt().factors();
   if (in_use(id)) {
@@ -132,7 +131,8 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
   taken->keeper.is_due_first = [this, own = taken.get()] {
     return std::ranges::none_of(factors_, [own](const auto& entry) {
       const auto* const peer = dynamic_cast<const low_rank::Factors*>(entry.second.get());
-      return entry.second->in_use && (!peer || std::pair(peer->due, entry.first) < std::pair(own->due, FactorsId(own->attempt.factors())));
+      return entry.second->in_use && (!peer || std::pair(peer->due, entry.first) <
+                                                   std::pair(own->due, FactorsId(own->attempt.factors())));
     });
   };
   // Dense tiles that are set aside can be saved and dropped only by the next epoch.
@@ -179,7 +179,8 @@ bool FactorCache::settle() {
 Bytes FactorCache::needed_bytes() const {
   const std::set<FactorsId> running = running_();
   Bytes sum = 0;
-  for (const auto& [id, factors] : factors_) sum += may_give_way(*factors, running) ? 0 : factors->memory_while_refining();
+  for (const auto& [id, factors] : factors_)
+    sum += may_give_way(*factors, running) ? 0 : factors->memory_while_refining();
   return sum;
 }
 
@@ -205,7 +206,8 @@ bool FactorCache::drop_oldest_cache() {
   };
   const HeldFactors* oldest = nullptr;
   for (const auto& [id, factors] : factors_) {
-    if (may_give_way(*factors, running) && (!oldest || turn(*factors) < turn(*oldest))) oldest = factors.get();
+    if (may_give_way(*factors, running) && (!oldest || turn(*factors) < turn(*oldest)))
+      oldest = factors.get();
   }
   if (oldest) return factors_.erase(FactorsId(oldest->attempt.factors())) > 0;
   return note_shortage(), false;

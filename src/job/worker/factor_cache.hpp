@@ -58,8 +58,7 @@ class FactorCache {
  private:
   // `make` is called if the attempt is new here, and `size_of` says how much memory its factors will need.
   template <class Kind, class Plan>
-  std::shared_ptr<Kind> take(const Plan& plan,
-                             const std::function<std::shared_ptr<Kind>()>& make,
+  std::shared_ptr<Kind> take(const Plan& plan, const std::function<std::shared_ptr<Kind>()>& make,
                              const std::function<Need(const Kind&)>& size_of);
   bool in_use(FactorsId id) const { return factors_.contains(id) && factors_.at(id)->in_use; }
   bool may_give_way(const HeldFactors& factors, const std::set<FactorsId>& running) const;

@@ -192,6 +192,8 @@ Api::Api(Runtime& runtime, Worker& worker)
                     longest_idleness_of_any(worker.services().settings)),
       quorum_seen_(runtime.now()),
       scope_(runtime) {
+  for (FairPool* pool : {&part_memory_, &document_memory_, &parsed_memory_, &result_memory_, &held_memory_})
+    pool->charge_to(worker.services().memory);
   scope_.spawn([this] {
     for (;; sleep_for(Seconds(0.5))) {
       if (worker_.members().quorum().held()) quorum_seen_ = now();

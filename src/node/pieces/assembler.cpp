@@ -7,6 +7,7 @@
 #include "core/api/part_assembly.hpp"
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "core/validation.hpp"
 #include "matrix/manifest/manifest.hpp"
 #include "matrix/manifest/stored_parts.hpp"
@@ -364,6 +365,7 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
   }
   if (memory_is_short()) cost = std::max(cost, upload.parts.size(part) * (kAssemblyMemory / kMaxPartBytes));
   const auto permit = memory_.acquire(cost);
+  const auto charge = store_.companion<MemoryLedger>().note(upload.parts.size(part));
   const GatheredPart gathered = gather_part({rpc_, directory_, store_, staged_, digests_}, request);
   const Digest& digest = gathered.outcome.digest();
   if (digest.empty()) return gathered.outcome;

@@ -84,7 +84,8 @@ class Answerer {
       return to;
     };
     const Index widest = std::min(kMostColumnsInProduct, job.rhs_count() * columns_per_rhs(job));
-    const auto room = services_.memory.acquire(kCopiesInProduct * x.size() + kBytesPerColumn * widest, 0, kPatienceForRoom);
+    const auto room =
+        services_.memory.acquire(kCopiesInProduct * x.size() + kBytesPerColumn * widest, 0, kPatienceForRoom);
     Matrix<E> columns;
     offload(Lane::io,
             [&] { columns = turned(Matrix<E>(x, job.rhs_count() * columns_per_rhs(job), job.n())); });

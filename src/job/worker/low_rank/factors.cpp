@@ -122,9 +122,11 @@ MemoryLedger::Permit Factors::claim_room(Bytes more, Seconds patience) {
   if (!ledger_) return claim;
   keeper.settle();
   // What asks for nothing must not wait behind others, since it may be about to give memory back.
-  const bool fits = (more == 0 && claim->take(0)) ||
-                    (needed_ + arriving_ + more <= ledger_->capacity() &&
-                     claim->take(more, due, shortage_with(more) == Shortage::own ? std::min(patience, kPatienceOfOthers) : patience));
+  const bool fits =
+      (more == 0 && claim->take(0)) ||
+      (needed_ + arriving_ + more <= ledger_->capacity() &&
+       claim->take(more, due,
+                   shortage_with(more) == Shortage::own ? std::min(patience, kPatienceOfOthers) : patience));
   if (!fits && shortage == Shortage::none) shortage = shortage_with(more), keeper.note_shortage();
   if (shortage != Shortage::none) return nullptr;
   arriving_ += more;

@@ -84,7 +84,7 @@ struct Factors final : HeldFactors {
   Index n = 0;               // of their matrix, which a job that borrows them may have appended to
   Bytes expected_bytes = 0;  // at the most, while the strips are gathered
   bool solved = false;       // with these factors, of which only the slabs remain
-  double due = 0;  // of the job that uses them
+  double due = 0;            // of the job that uses them
   // What their worker does for them.
   struct Keeper {
     std::function<void()> settle = [] {};  // charges all factors as they are now

@@ -233,18 +233,23 @@ class FullProcess : public testing::Test {
   static constexpr Bytes kMemory = 600 * kMiB, kMore = 200 * kMiB;
   using Shortage = low_rank::Factors::Shortage;
 
-  FullProcess() { ledger.set_gauge([this](bool) { return cache.all().size() > most_factors ? kMemory : 0; }); }
+  FullProcess() {
+    ledger.set_gauge([this](bool) { return cache.all().size() > most_factors ? kMemory : 0; });
+  }
 
   std::shared_ptr<low_rank::Factors> take(FactorsId id) {
     wire::PrepareLowRank plan;
+    plan.set_due(double(id));
     plan.set_n(8), plan.add_worker_group(), plan.set_matrix(std::to_string(id));
     plan.mutable_attempt()->set_method(pb::LOW_RANK), plan.mutable_attempt()->set_factors(id);
     return cache.take(plan);
   }
 
-  // Of so much memory, which is never touched.
-  static void give_tiles(low_rank::Factors& factors, Bytes size) {
-    auto& gathering = factors.gathering[0] = std::make_shared<low_rank::Gathering>(XX);
+  // They are in use no longer.
+  void leave(FactorsId id, Bytes size, bool solved = true) {
+    sleep_for(Seconds(1));
+    const auto factors = take(id);
+    factors->solved = solved, factors->last_used = now(), factors->fine.filling = size;
   }
 
   std::size_t most_factors = 1;
@@ -256,28 +261,85 @@ class FullProcess : public testing::Test {
 
 TEST_F(FullProcess, DropsEndedJobsFactorsBeforeItBlamesARunningJob) {
   world.run([&] {
-    take(1)->solved = true;
+    most_factors = 2;
+    leave(1, kMiB);
     const auto factors = take(2);
     ASSERT_EQ(cache.all().size(), 2);
+    most_factors = 1;
     EXPECT_TRUE(factors->claim_room(kMore));
     EXPECT_FALSE(cache.all().contains(1));
   });
 }
 
-TEST_F(FullProcess, DropsTheOldestEndedFactorsForHeadroomOnlyWhileAJobRuns) {
-  process_outgrows = [](Bytes limit) { return limit < kMemory * 3 / 4 && measured->all().size() > 2; };
+TEST_F(FullProcess, TheOldestEndedFactorsLeaveEachRunningJobItsWorkingMemory) {
+  most_factors = 9;
   world.run([&] {
-    for (const FactorsId id : {2, 1, 3}) {
-      sleep_for(Seconds(1));
-      const auto ended = take(id);
-      ended->solved = true, ended->last_used = now(), ended->fine.filling = kMemory / 10;
-    }
-    EXPECT_FALSE(cache.leave_headroom(kMemory));
-    EXPECT_EQ(cache.all().size(), 3);
-    const auto factors = take(4);
-    EXPECT_TRUE(cache.leave_headroom(kMemory));
-    EXPECT_EQ(cache.all().size(), 2);
-    EXPECT_TRUE(cache.all().contains(3) && cache.all().contains(4));
+    for (const FactorsId id : {2, 1, 3}) leave(id, kMemory / 5);
+    EXPECT_FALSE(cache.settle());
+    const auto first = take(4);
+    EXPECT_EQ(cache.all().size(), 4);
+    const auto second = take(5);
+    EXPECT_FALSE(cache.all().contains(2));
+    EXPECT_TRUE(cache.all().contains(1) && cache.all().contains(3));
+  });
+}
+
+TEST_F(FullProcess, TheFactorsThatWereUsedLastStayUntilAJobRuns) {
+  world.run([&] {
+    leave(1, kMemory * 9 / 10);
+    cache.settle(), ledger.audit();
+    EXPECT_TRUE(cache.all().contains(1));
+    const auto factors = take(2);
+    EXPECT_FALSE(cache.all().contains(1));
+  });
+}
+
+TEST_F(FullProcess, AJobWaitsForRoomAndForgetsANeighbourThatHasGone) {
+  most_factors = 9;
+  world.run([&] {
+    auto neighbour = take(2);
+    auto room = neighbour->claim_room(kMemory / 2);
+    const auto factors = take(1);
+    side_by_side([&] { EXPECT_TRUE(factors->claim_room(kMore)); },
+                 [&] { sleep_for(Seconds(5)), room.reset(), neighbour.reset(); });
+    EXPECT_EQ(factors->shortage, Shortage::none);
+  });
+}
+
+TEST_F(FullProcess, OfTwoJobsThatWaitForEachOthersRoomTheLaterOneGivesUp) {
+  most_factors = 9;
+  world.run([&] {
+    const auto first = take(1), later = take(2);
+    auto room_of_first = first->claim_room(kMore), room_of_later = later->claim_room(kMore);
+    side_by_side([&] { EXPECT_TRUE(first->claim_room(kMore)); },
+                 [&] {
+                   EXPECT_FALSE(later->claim_room(kMore));
+                   room_of_later.reset();
+                 });
+    EXPECT_EQ(later->shortage, Shortage::crowded);
+  });
+}
+
+TEST_F(FullProcess, OnlyWhatWouldNotFitAloneIsAJobsOwnShortage) {
+  most_factors = 9;
+  world.run([&] {
+    const auto factors = take(1);
+    auto upload = ledger.note(kMemory / 2);
+    EXPECT_FALSE(factors->claim_room(kMore));
+    EXPECT_EQ(std::exchange(factors->shortage, Shortage::none), Shortage::crowded);
+    EXPECT_FALSE(factors->claim_room(ledger.capacity() + 1));
+    EXPECT_EQ(factors->shortage, Shortage::own);
+  });
+}
+
+TEST_F(FullProcess, SaysThatItLackedRoomForTheFineCopyWithoutAShortage) {
+  most_factors = 9;
+  world.run([&] {
+    const auto factors = take(1), neighbour = take(2);
+    const auto room = neighbour->claim_room(kMemory / 2);
+    EXPECT_FALSE(factors->has_spare_room(kMore));
+    EXPECT_EQ(factors->shortage_for_copy, Shortage::crowded);
+    EXPECT_TRUE(factors->has_room());
   });
 }
 
@@ -285,7 +347,7 @@ TEST_F(FullProcess, DoesNotBlameAJobForTheFactorsOfANeighbourThatHasEnded) {
   world.run([&] {
     auto factors = take(1);
     sleep_for(Seconds(1));
-    take(2)->solved = true;
+    leave(2, kMiB);
     running = {1, 2};
     EXPECT_FALSE(factors->claim_room(kMore));
     EXPECT_EQ(factors->shortage, Shortage::crowded);
@@ -296,29 +358,27 @@ TEST_F(FullProcess, DoesNotBlameAJobForTheFactorsOfANeighbourThatHasEnded) {
 }
 
 TEST_F(FullProcess, DropsTheLowRankTilesOfAJobThatWaitsOnlyAfterTheCaches) {
-  process_outgrows = [](Bytes) { return measured->all().size() > 2; };
+  most_factors = 9;
   world.run([&] {
-    take(1);
+    leave(1, kMore / 2, false);
     cache.set_aside(1);
-    take(2)->solved = true;
+    leave(2, kMore / 2);
     const auto factors = take(3);
     EXPECT_TRUE(factors->claim_room(kMore));
-    EXPECT_TRUE(cache.all().contains(1));
-    running = {3, 4};
-    const auto neighbour = take(4);
-    EXPECT_TRUE(factors->claim_room(kMore));
+    EXPECT_TRUE(cache.all().contains(1) && !cache.all().contains(2));
+    EXPECT_TRUE(factors->claim_room(2 * kMore));
     EXPECT_FALSE(cache.all().contains(1));
   });
 }
 
 TEST_F(FullProcess, CountsWhatALowRankNeighbourHoldsNow) {
-  process_outgrows = [](Bytes) { return false; };
+  most_factors = 9;
   world.run([&] {
     const auto neighbour = take(1);
     neighbour->expected_bytes = kMemory;
     const auto factors = take(2);
     EXPECT_TRUE(factors->claim_room(kMore));
-    neighbour->fine.filling = kMemory / 2;
+    const auto room = neighbour->claim_room(kMemory / 2);
     EXPECT_FALSE(factors->claim_room(kMore));
     EXPECT_EQ(factors->shortage, Shortage::crowded);
   });

@@ -256,7 +256,9 @@ TEST_F(LongStage, RoundsThatRunShortOfMemoryStopAndAreTakenUpLater) {
     submit(pb::LOW_RANK, 1200, "parter", Seconds(0.5));
     run_until([](const pb::Job& job) { return job.progress().early().tasks() > 0; });
     MemoryLedger::Permit others;
-    const auto starve = [&](Worker& worker) { return others = worker.services().memory.note(cluster.memory), Status(); };
+    const auto starve = [&](Worker& worker) {
+      return others = worker.services().memory.note(cluster.memory), Status();
+    };
     cluster.at("b2", starve).value();
     EXPECT_TRUE(eventually([&] { return control::is_paused(job()); }, Seconds(30)));
     EXPECT_TRUE(job().reason().find("taken the memory of b2") != std::string::npos) << job().reason();
