@@ -70,7 +70,8 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::function<st
                factors->attempt.dtype() == plan.attempt().dtype(),
            "an attempt keeps its method and its precision");
   if (!factors->account)
-    factors->account.emplace(&ledger_, Worth::needed, [this, own = factors.get()] { give_way(*own); });
+    factors->account = std::make_shared<MemoryAccount>(&ledger_, Worth::needed,
+                                                       [this, own = factors.get()] { give_way(*own); });
   factors->others_bytes = [this, own = factors.get()] { return bytes_beside(*own); };
   factors->model_bytes = scheduler::memory_of(plan.source().matrix().computed(), threads_);
   const Need need = size_of(*factors);

@@ -34,8 +34,8 @@ struct HeldFactors {
   std::optional<numeric::Scaling> scaling;
   // Of the worker's memory, what other running jobs and models take now.
   std::function<Bytes()> others_bytes = [] { return Bytes(0); };
-  std::optional<MemoryAccount> account;  // from when a worker has taken them
-  Bytes model_bytes = 0;                 // of its own model's processes, while it is in use
+  std::shared_ptr<MemoryAccount> account;  // from when a worker has taken them
+  Bytes model_bytes = 0;                   // of its own model's processes, while it is in use
   Bytes planned_bytes =
       0;  // likewise: of its tiles and those processes at their peak, beyond the fixed working memory
   bool in_use = false;     // by a session

@@ -10,6 +10,7 @@
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "core/site_sizes.hpp"
 #include "diagnostics/releases.hpp"
 #include "net/tls/authority.hpp"
@@ -243,6 +244,11 @@ std::string worker_metrics(Worker& worker) {
   page.add("farsolve_stored_bytes", "The store's blocks on it.", usage.stored);
   page.add("farsolve_evictable_bytes", "Those of them that are only a cache.", usage.evictable);
   page.add("farsolve_memory_allowed_bytes", "What this worker may spend on jobs.", self.memory);
+  const MemoryLedger& ledger = worker.services().memory;
+  const Bytes cached = ledger.held(Worth::idle) + ledger.held(Worth::handy);
+  page.add("farsolve_memory_charged_bytes", "What its ledger counts.",
+           cached + ledger.held(Worth::dear) + ledger.held(Worth::needed));
+  page.add("farsolve_memory_cached_bytes", "What of that gives way to other work.", cached);
   page.add("farsolve_clock_offset_seconds", "This machine's clock less the cluster's time.",
            -this_runtime().clock_correction().count());
   if (!worker.config().tls.certificate.empty()) add_expiries(page, worker);
