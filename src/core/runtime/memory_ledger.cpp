@@ -17,12 +17,16 @@ constexpr Bytes kWithoutLimit = Bytes(1) << 60;
 constexpr Bytes kLeastReserve = 40 * kMiB, kMostReserve = 512 * kMiB, kMemoryPerReserve = 10;
 // However little the process is seen to take, this part stays uncharged.
 constexpr Bytes kMemoryPerMargin = 4;
-// Work that holds less than this part is not why the process is large, so refusing it would not help.
-constexpr Bytes kMemoryPerBlameless = 8;
 // Beyond this part of the memory, what saves a job a little time takes only room that is free.
 constexpr Bytes kMemoryPerHandy = 3;
 // A cache that was in use may be free by then.
 constexpr Seconds kBetweenTries{0.1};
+
+// Work that holds so little is not why the process is large, so refusing it would not help.
+Bytes blameless_in(Bytes memory) {
+  constexpr Bytes kLeast = 16 * kMiB, kMemoryPerMost = 8, kUsualProcess = 350 * kMiB;
+  return std::max(kLeast, std::min(memory / kMemoryPerMost, (memory - kUsualProcess) / 2));
+}
 
 }  // namespace
 
@@ -52,7 +56,7 @@ struct MemoryLedger::State {
   Bytes free_for(Worth worth) const {
     const Bytes free = std::min(capacity(), memory - reserve() - unlisted) - all_held();
     if (worth < Worth::dear) return free - awaited;
-    return std::max(free, memory / kMemoryPerBlameless - (all_held() - held_below(Worth::dear)));
+    return std::max(free, blameless_in(memory) - (all_held() - held_below(Worth::dear)));
   }
 
   Bytes room_for(Worth worth) {
@@ -108,6 +112,10 @@ struct MemoryLedger::State {
 
   bool take(Line& line, Bytes size) {
     if (line.worth >= Worth::dear) look_before(size);
+    // A cache may take more than it was charged.
+    if (line.worth >= Worth::dear && size > room_for(line.worth) && free_for(Worth::idle) < 0 &&
+        held_below(Worth::dear) > 0)
+      make_room(0, Worth::dear), measure(true);
     if (size > room_for(line.worth)) return false;
     make_room(size, line.worth);
     if (size > free_for(line.worth)) return false;
