@@ -166,7 +166,7 @@ void Compressor::claim_room(Bytes more, Index strip, Purpose purpose) {
     throw Failure(error(Code::unavailable, "{} has no room for fine tiles", peers_[peers_.self()].name()));
   }
   // The coordinator hears of a shortage, and ends the epoch.
-  if (!factors_.claim_room(std::max<Bytes>(0, more))) changed_.wait([] { return false; });
+  if (!factors_.claim_room(more)) changed_.wait([] { return false; });
 }
 
 std::optional<Index> Compressor::compress_from_model(Index strip, Purpose purpose) {
@@ -203,7 +203,7 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
     if (may_give_up &&
         double(foreseen.value_or(0)) > kHopelessShare * double(tiling.width(strip) * tiling.n()))
       return probe("low_rank.gave_up_after_sketches"), foreseen;
-    claim_room(compressor.memory() - gathering->memory, strip, purpose);
+    claim_room(std::max<Bytes>(0, compressor.memory() - gathering->memory), strip, purpose);
     gathering->memory = compressor.memory();
     run_round<E>(strip, *gathering, compressor);
   }
