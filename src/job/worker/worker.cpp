@@ -395,6 +395,8 @@ class Worker::State {
   scheduler::PauseMeter pause_meter_{services_.runtime, services_.settings};
   ThreadScheduler turns_;
   JobEntries job_entries_;
+  // Sessions wait as they end, and meanwhile the ledger may ask which jobs run.
+  const std::shared_ptr<void> entries_end_{nullptr, [this](void*) { std::exchange(job_entries_, {}); }};
   std::shared_ptr<void>
       lifeline_;  // from a fence until all jobs have long been quiet, so between attempts too
   double bytes_flops_per_s_ = 0;
