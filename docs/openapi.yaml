@@ -117,9 +117,9 @@ paths:
         "200": {$ref: "#/components/responses/Saved"}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Adds the users of a backup whom the cluster has never had, without tokens or rights.
+      summary: Adds the users of a backup whom the cluster has never had, without tokens or rights, and removes those that it knows as removed.
       parameters:
-        - {name: removed, in: query, description: One of the `reused_names` who came from an earlier backup. They are removed unless they have a token., schema: {type: string}}
+        - {name: removed, in: query, description: One of the `reused_names` who came from an earlier backup. They are removed., schema: {type: string}}
       requestBody:
         content: {application/x-protobuf: {schema: {type: string, format: binary}}}
       responses:
@@ -131,6 +131,7 @@ paths:
                 type: object
                 properties:
                   added: {type: array, items: {type: string}}
+                  removed: {type: array, items: {type: string}}
                   reused_names: {type: array, items: {type: string}, description: "Users of the cluster, whose names the backup knows as removed."}
         default: {$ref: "#/components/responses/Error"}
   /v1/backup/jobs:
@@ -1417,7 +1418,7 @@ components:
           additionalProperties: false
           required: [cause, retry_at_s]
           properties:
-            cause: {type: string, enum: [no_quorum, missing_input, lost_coordinators, repeated_failure]}
+            cause: {type: string, enum: [no_quorum, missing_input, lost_coordinators, repeated_failure, restored]}
             retry_at_s: {$ref: "#/components/schemas/Measure"}
         stalls: {type: integer, description: How often it was restarted for making no progress.}
         phase: {type: string, description: "While running: loading, factoring or refining (which includes storing x)."}

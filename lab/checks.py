@@ -67,6 +67,10 @@ def plan(cores: int, reports: Path, pytest_arguments: Sequence[str]) -> list[Sta
                                follows=["sanitizers"], niceness=19))
     else:
         print("Skipping the sanitizers, whose builds take too long here. Set FARSOLVE_ALL_TESTS to run them.")
+    # FARSOLVE_EARLIER_RELEASE adds the upgrade from the real release before. Off, since building that takes
+    # some 70 minutes of processor time (journal/4940). Set it before a release.
+    if os.environ.get("FARSOLVE_EARLIER_RELEASE"):
+        busy.append(Stage("earlier-release", ["scripts/build-earlier"], ready, niceness=10))
     return [Stage("packages", ["scripts/install", *(ROOT / "scripts/test-packages.txt").read_text().split()],
                   is_shown=True),
             Stage("julia", ["scripts/install-julia"]),

@@ -237,13 +237,11 @@ std::string restore_report(const Json& outcome) {
   };
   tell("users_without_tokens",
        "these users have no token, and a restore gives back no rights; run `farsolve token add NAME`");
-  tell("run_again",
-       "these had not ended, and run again. If they have ended since in a cluster that is gone, the new x "
-       "passes the same gate, but may differ from that one");
-  tell("may_run_again",
-       "these had not ended, and were here already. If an earlier restore added them, they have run again, "
-       "and "
-       "their x may differ from one that a lost cluster gave");
+  tell("removed_users", "these users are removed now, as they were in the backup");
+  tell("deleted_now", "these jobs are deleted now, as they were in the backup");
+  tell("awaiting_owners",
+       "these had not ended, and may have been solved since in a cluster that is gone. Each is paused until "
+       "its owner repeats its command, or cancels it");
   for (const Json& conflict : outcome.at("conflicts")) {
     report += fmt::format("the id {} names something else here, so the backup's job is the admin's job {}\n",
                           conflict.at("id").get<std::string>(), conflict.at("kept_as").get<std::string>());
@@ -274,23 +272,28 @@ void restore(Invocation& invocation, const Options& options) {
   };
   const Json users = send_users("");
   std::set<std::string> reused;
-  for (const std::string& name : users.at("reused_names").get<std::set<std::string>>())
-    is_same_user(*cluster, backup, name) ? void(send_users("?removed=" + client::escape(name)))
-                                         : void(reused.insert(name));
+  Json removed = users.value("removed", Json::array());
+  for (const std::string& name : users.at("reused_names").get<std::set<std::string>>()) {
+    if (is_same_user(*cluster, backup, name)) {
+      send_users("?removed=" + client::escape(name)), removed.push_back(name);
+    } else {
+      reused.insert(name);
+    }
+  }
   std::vector<Restored> replies(jobs.size());
   for_each_job("restoring", jobs, [&](Index i) {
     replies[i] = restore_job(*cluster, backup, jobs[i], reused.contains(owner_of(jobs[i].job().id())));
   });
 
   std::map<Restored::Outcome, Index> counts;
-  Json run_again = Json::array(), may_run_again = Json::array(), conflicts = Json::array(),
+  Json awaiting_owners = Json::array(), deleted_now = Json::array(), conflicts = Json::array(),
        left_out = Json::array();
   for (std::size_t i = 0; i < jobs.size(); ++i) {
     const pb::Job& job = jobs[i].job();
     const Restored::Outcome outcome = replies[i].outcome();
     counts[outcome] += job.state() != pb::DELETED;
-    if (outcome == Restored::ADDED && is_unfinished(jobs[i])) run_again.push_back(job.id());
-    if (outcome == Restored::KNOWN && is_unfinished(jobs[i])) may_run_again.push_back(job.id());
+    if (replies[i].awaits_owner()) awaiting_owners.push_back(job.id());
+    if (replies[i].has_deleted()) deleted_now.push_back(job.id());
     if (outcome == Restored::SET_ASIDE) conflicts.push_back({{"id", job.id()}, {"kept_as", replies[i].id()}});
     if (outcome == Restored::ID_IN_USE) left_out.push_back(job.id());
   }
@@ -305,8 +308,9 @@ void restore(Invocation& invocation, const Options& options) {
                      {"deleted", counts[Restored::DELETED]},
                      {"added_users", users.at("added")},
                      {"users_without_tokens", without_tokens},
-                     {"run_again", run_again},
-                     {"may_run_again", may_run_again},
+                     {"removed_users", removed},
+                     {"deleted_now", deleted_now},
+                     {"awaiting_owners", awaiting_owners},
                      {"conflicts", conflicts},
                      {"left_out", left_out}};
   print_outcome(invocation, outcome, restore_report(outcome));

@@ -9,7 +9,6 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
-import pytest
 import test_computed as computed
 from common import BAD_INPUT, NO_SUCH_JOB, NOT_ALLOWED, TAKEN, UNAVAILABLE, Example, NewCluster, new_id
 from preloading import BUILT
@@ -77,10 +76,15 @@ def test_every_kind_of_job_comes_back_in_an_empty_cluster_though_both_commands_a
     old.solve(raw, id="base")
     for job_id in (*unfinished, "model"):
         holds.hold(job_id, "loading")
-    old.submit(raw, id="raw")
-    old.submit(coded, id="coded", coding="coded")
-    old.ask("submit", "--rows", scratch / "I.npy", scratch / "R.npy", raw.b, matrix_of="base", id="patched")
-    assert computed.commit(old, "model", "100 real").status == 200
+
+    def submit_the_unfinished(cluster: Cluster) -> None:
+        cluster.submit(raw, id="raw")
+        cluster.submit(coded, id="coded", coding="coded")
+        cluster.ask("submit", "--rows", scratch / "I.npy", scratch / "R.npy", raw.b, matrix_of="base",
+                    id="patched")
+        assert computed.commit(cluster, "model", "100 real").status == 200
+
+    submit_the_unfinished(old)
 
     with stuck(old, scratch, block_of("matrix", "raw", 7), "backup", folder, "--pinned") as first:
         assert old.run("backup", folder).code == TAKEN
@@ -102,7 +106,7 @@ def test_every_kind_of_job_comes_back_in_an_empty_cluster_though_both_commands_a
     assert new.run("status", "coded").code == NO_SUCH_JOB
     assert new.status("pinned")["state"] == "solved"
     report = new.run("restore", folder).checked().stdout
-    assert "coded, model, patched\n" in report and "gave: raw\n" in report
+    assert "cancels it: coded, model, patched, raw\n" in report
     assert "NAME`: alice, carol\n" in report and "ids from after that are unknown" in report
     again = new.ask("restore", folder)
     assert (again["added"], again["known"], again["conflicts"]) == (0, 7, [])
@@ -113,6 +117,8 @@ def test_every_kind_of_job_comes_back_in_an_empty_cluster_though_both_commands_a
     new.restart(*struck)
     wait_until(lambda: new.run("status", "pinned", timeout=5).code == 0, "the cluster to serve")
     new.kill(*new.workers()[-2:])
+    assert {new.status(job_id)["pause"]["cause"] for job_id in (*unfinished, "model")} == {"restored"}
+    submit_the_unfinished(new)
     for job_id, system in unfinished.items():
         new.finish(job_id, system)
     computed.check(new, "model", computed.matrix(100), computed.own_rhs(100))
@@ -167,21 +173,19 @@ def test_a_restore_only_adds(new_cluster: NewCluster, example: Example, scratch:
     new = new_cluster(workers=4, rtt_ms=0)
     own = new.solve(other, id="taken")["result_sha256"]
     assert new.request("PUT", "/v1/jobs/open", {"n": 100}).status == 200
-    holds.hold("ends", "loading")
     refused = new.run("restore", early, json=True)
     assert refused.code == TAKEN and refused.json["left_out"] == ["open"]
-    assert refused.json["run_again"] == ["cancelled", "deleted", "ends"]
+    assert refused.json["awaiting_owners"] == ["cancelled", "deleted", "ends"]
     new.finish(refused.json["conflicts"][0]["kept_as"], system)
     new.ask("delete", "cancelled")
 
-    # The later backup gives a job that runs again its first result, and ends no other.
+    # The later backup gives a job that waits its first result, and deletes what was deleted.
     outcome = new.run("restore", late, json=True).json
-    assert (outcome["added"], outcome["deleted"]) == (1, 1)
+    assert (outcome["added"], outcome["deleted"]) == (1, 1) and outcome["deleted_now"] == ["deleted"]
     assert new.finish("ends", system)["result_sha256"] == results["ends"]
     assert new.finish("taken", other)["result_sha256"] == own
     assert new.finish(outcome["conflicts"][0]["kept_as"], system)["result_sha256"] == results["taken"]
-    new.finish("deleted", system)
-    assert new.run("status", "cancelled").code == NO_SUCH_JOB
+    assert new.run("status", "deleted").code == new.run("status", "cancelled").code == NO_SUCH_JOB
 
 
 def test_an_id_that_names_another_matrix_after_a_restore_neither_answers_for_the_first_nor_lends_it(
@@ -249,17 +253,42 @@ def test_two_backups_bring_back_the_jobs_and_spent_ids_of_a_user_who_was_removed
     assert new.ask("backup", scratch / "again")["deleted"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells that it has been solved since")
+def test_a_removed_user_who_was_given_a_token_between_two_restores_keeps_her_jobs_and_spent_ids(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    system, lost = example("dam", 60), new_cluster(workers=3, sites=3, rtt_ms=0)
+    alice = lost.add_user("alice")
+    lost.ask("backup", scratch / "weekly", pinned=True)
+    alice.solve(system, id="later"), alice.solve(system, id="spent")
+    alice.ask("delete", "spent")
+    lost.ask("user", "remove", "alice")
+    lost.ask("backup", scratch / "daily")
+    lost.down()
+
+    cluster = new_cluster(workers=3, sites=3, rtt_ms=0)
+    cluster.ask("restore", scratch / "weekly")
+    cluster.ask("token", "add", "alice", output=scratch / "alice.toml")
+    outcome = cluster.ask("restore", scratch / "daily")
+    assert (outcome["conflicts"], outcome["removed_users"]) == ([], ["alice"])
+    assert cluster.ask("backup", scratch / "after")["deleted"] == 1
+    assert cluster.status("alice/later")["state"] == "solved"
+    assert farsolve("list", config=scratch / "alice.toml").code == NOT_ALLOWED
+
+
 def test_a_restored_job_that_had_not_ended_waits_for_its_owner(
         new_cluster: NewCluster, example: Example, scratch: Path) -> None:
     old = new_cluster(workers=3, rtt_ms=0)
     holds.hold("dam", "loading")
-    old.submit(example("dam", 90), id="dam")
+    system, other = example("dam", 90), example("dam", 90, seed=2)
+    old.submit(system, id="dam")
     old.ask("backup", scratch / "backup")
     old.down()
+    holds.release_all()
     new = new_cluster(workers=3, rtt_ms=0)
     new.ask("restore", scratch / "backup")
+    new.solve(other, id="later")
+    assert new.run("submit", other.a, other.b, id="dam").code == TAKEN
     assert new.status("dam")["state"] == "paused"
+    new.solve(system, id="dam")
 
 
 def test_a_repeated_load_case_needs_the_scales_that_it_had(cluster: Cluster, example: Example) -> None:

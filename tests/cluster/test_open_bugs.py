@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from common import ROOT, Example, NewCluster, new_id
+from common import ROOT, Example, new_id
 
 import farsolve
 from farsolve_lab import Cluster
@@ -47,23 +47,3 @@ def test_a_failed_patch_can_be_repeated_after_its_base_was_deleted(cluster: Clus
         base.submit(b, id=job_id, rows=([1], a[2:3])).wait()
         base.delete()
         assert base.submit(b, id=job_id, rows=([1], a[2:3])).status().state == "failed"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a user without jobs passes for a namesake")
-def test_the_spent_ids_of_a_removed_user_come_back_though_she_has_been_given_a_token(
-        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
-    system, lost = example("dam", 60), new_cluster(workers=3, sites=3, rtt_ms=0)
-    alice = lost.add_user("alice")
-    lost.ask("backup", scratch / "weekly", pinned=True)
-    alice.solve(system, id="later"), alice.solve(system, id="spent")
-    alice.ask("delete", "spent")
-    lost.ask("user", "remove", "alice")
-    lost.ask("backup", scratch / "daily")
-    lost.down()
-
-    cluster = new_cluster(workers=3, sites=3, rtt_ms=0)
-    cluster.ask("restore", scratch / "weekly")
-    cluster.ask("token", "add", "alice", output=scratch / "alice.toml")
-    conflicts = cluster.ask("restore", scratch / "daily")["conflicts"]
-    spent = cluster.ask("backup", scratch / "after")["deleted"]
-    assert (conflicts, spent) == ([], 1)

@@ -70,9 +70,9 @@ def test_of_two_workers_the_second_may_stop_only_once_the_first_has_its_copies_a
 def test_a_node_leaves_a_later_releases_data_folder_as_it_is(cluster: Cluster, scratch: Path,
                                                              name: str) -> None:
     node = cluster.node(name)
-    wait_until(Path(node.data_dir, "format-5").exists, "the marker of a new cluster")
+    wait_until(Path(node.data_dir, "format-6").exists, "the marker of a new cluster")
     folder = scratch / "data"
-    files = {folder / "format-6": b"", folder / "voter-state": b"new",
+    files = {folder / "format-7": b"", folder / "voter-state": b"new",
              folder / "store/000000000001-0000000000000001.segment": b"new"}
     for file, contents in files.items():
         file.parent.mkdir(parents=True, exist_ok=True)
@@ -81,7 +81,7 @@ def test_a_node_leaves_a_later_releases_data_folder_as_it_is(cluster: Cluster, s
     config.write_text(Path(node.config).read_text().replace(node.data_dir, str(folder)))
 
     refusal = farsolve("node", config=config)
-    assert refusal.code == 2 and "is in data format 6" in refusal.stderr
+    assert refusal.code == 2 and "is in data format 7" in refusal.stderr
     assert {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()} == files
 
 
@@ -120,7 +120,7 @@ def test_nothing_is_lost_from_the_disks_of_an_earlier_release(scratch: Path, rel
         assert cluster.run("submit", unfinished.a, unfinished.b, id="deleted").code != 0
         assert markers() == ["format-4"] * len(cluster.nodes())
         cluster.ask("upgrade", "finish", wait=True, timeout=120)
-        assert markers() == ["format-5"] * len(cluster.nodes())
+        assert markers() == ["format-6"] * len(cluster.nodes())
 
         wait_until(is_protected, "the old blocks to be counted", timeout_s=120, every_s=0.5)
         cluster.wipe(*cluster.workers()[:3])

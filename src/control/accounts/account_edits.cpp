@@ -185,6 +185,7 @@ void remove_user(pb::Accounts& accounts, const std::string& name) {
     const pb::User removed = *found;
     for (const pb::Token& token : removed.tokens()) retire(accounts, token_id(token.sha256()));
     if (found->lost_a_token()) accounts.add_former_names(name);
+    if (found->lost_a_token() && removed.number() != 0) accounts.add_former_numbers(removed.number());
   }
   erase_where(*accounts.mutable_users(), [&](const pb::User& user) { return user.name() == name; });
   keep_a_way_in(accounts);

@@ -34,6 +34,28 @@ void import_former_names(pb::Accounts& accounts, const pb::Accounts& theirs) {
   for (const std::string& name : theirs.former_names()) {
     if (!knows(accounts, name)) accounts.add_former_names(name);
   }
+  for (const std::uint64_t number : theirs.former_numbers()) {
+    if (std::ranges::count(accounts.former_numbers(), number) == 0) accounts.add_former_numbers(number);
+  }
+}
+
+void number_users(pb::Accounts& accounts) {
+  for (pb::User& user : *accounts.mutable_users()) {
+    if (user.number() == 0) user.set_number(this_runtime().random() | 1);
+  }
+}
+
+std::vector<std::string> import_removals(pb::Accounts& accounts, const pb::Accounts& theirs,
+                                         const std::string& known_by_jobs) {
+  std::vector<std::string> removed;
+  for (const pb::User& user : accounts.users()) {
+    const bool is_the_same =
+        user.name() == known_by_jobs || std::ranges::count(theirs.former_numbers(), user.number()) > 0;
+    if (is_the_same && std::ranges::count(theirs.former_names(), user.name()) > 0)
+      removed.push_back(user.name());
+  }
+  for (const std::string& name : removed) remove_user(accounts, name);
+  return removed;
 }
 
 void restore_imported_users(Rpc& rpc, const std::vector<Member>& workers, const Inheritance& inheritance) {

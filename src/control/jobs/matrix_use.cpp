@@ -17,8 +17,13 @@ namespace {
 
 constexpr Index kJobsPerPage = 500, kWritesAtOnce = 16;
 
+bool is_idle(const pb::Job& job) {
+  return job.claim().state() == pb::Claim::LAPSED && job.claim().leaves_cache();
+}
+
 pb::MatrixUse::Phase phase_of(const pb::Job& job) {
-  if (has_given_up_room(job) || (job.state() == pb::UPLOADING && has_given_way(job.claim())))
+  if (has_given_up_room(job) ||
+      (job.state() == pb::UPLOADING && (has_given_way(job.claim()) || is_idle(job))))
     return pb::MatrixUse::WITHOUT_ROOM;
   if (!has_ended(job.state())) return pb::MatrixUse::ACTIVE;
   if (awaits_acknowledgement(job) || restores_matrix(job)) return pb::MatrixUse::UNACKNOWLEDGED;
@@ -147,7 +152,7 @@ pb::Durability durability_to_be_saved(const pb::Job& job) {
 std::optional<pb::MatrixUse> use_of(const pb::Job& job) {
   const bool uploading = job.state() == pb::UPLOADING;
   if (matrix_id_of(job).empty() ||
-      (uploading ? job.claim().state() == pb::Claim::LAPSED : job.input_digest().empty()))
+      (uploading ? job.claim().state() == pb::Claim::LAPSED && !is_idle(job) : job.input_digest().empty()))
     return std::nullopt;
   pb::MatrixUse use;
   use.set_phase(phase_of(job));

@@ -13,8 +13,10 @@ void make_up_for_outage(pb::Job& job, double from_s, double to_s) {
   if (!has_ended(job.state()) || !pins_matrix(job) || pinned_until_s(job) <= from_s + kLeastOutageS) return;
   const double lost_s = to_s - std::max({from_s, job.timing().ended_at_s(), job.pin().changed_at_s()});
   if (lost_s <= 0) return;
+  const double asked_s = asked_at_s(job.pin());
   pb::Pin& pin = pin_to_change(job);
   pin.set_until_s(pin.until_s() + lost_s);
+  set_times(pin, pin.changed_at_s(), asked_s);
 }
 
 std::vector<std::string> jobs_with_pins(MatrixTable& matrices, double at_s) {
@@ -43,6 +45,17 @@ pb::Pin& pin_to_change(pb::Job& job) {
   pin.set_until_s(until_s);
   pin.set_changed_at_s(std::max(this_runtime().cluster_time_s(), pin.changed_at_s() + kLeastStepS));
   return pin;
+}
+
+double asked_at_s(const pb::Pin& pin) {
+  return pin.made_up_at_s() == pin.changed_at_s() ? pin.asked_at_s() : pin.changed_at_s();
+}
+
+void set_times(pb::Pin& pin, double changed_at_s, double asked_at_s) {
+  const bool is_made_up = asked_at_s < changed_at_s;
+  pin.set_changed_at_s(changed_at_s);
+  pin.set_made_up_at_s(is_made_up ? changed_at_s : 0);
+  pin.set_asked_at_s(is_made_up ? asked_at_s : 0);
 }
 
 JobTable::Change restoring(const pb::Pin& recorded) {

@@ -10,6 +10,9 @@ namespace farsolve::control {
 void make_up_for_outage_so_far(pb::Job& job, std::optional<double> served_at_s);
 // The job's pin, which is about to change.
 pb::Pin& pin_to_change(pb::Job& job);
+// When its owner last changed it. Making up for an outage does not count.
+double asked_at_s(const pb::Pin& pin);
+void set_times(pb::Pin& pin, double changed_at_s, double asked_at_s);
 
 // Gives the job a pin from its record, unless it has a later one.
 JobTable::Change restoring(const pb::Pin& recorded);

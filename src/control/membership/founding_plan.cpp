@@ -131,6 +131,15 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
   }
 }
 
+// Whether they could found even if those that have left were removed since, of which no copy of the voters'
+// keys would tell. Those were down until now, so after a covered fault the others are enough.
+bool can_found_without_leavers(const Survey& survey, Roster roster, const Names& some) {
+  for (const auto& [name, answer] : survey.answers) {
+    if (answer.standing().has_left()) roster.erase(name);
+  }
+  return Electorate(roster).can_found(some);
+}
+
 // Their disks may only be unmounted. None if the voters vouch for the roster, and they and the absent are too
 // few to have confirmed something.
 Names too_many_empty_disks(const Survey& survey, const FoundingPlan& plan, const Roster& earlier) {
@@ -166,9 +175,12 @@ Status check_none_awaited(const Survey& survey, const FoundingPlan& plan, const 
   name_them("{} have empty disks", empty);
   if (missing.empty()) return {};
   missing.insert(orders.without.begin(), orders.without.end());
-  const char* cause = voters_vouch_for_roster(survey)
-                          ? ""
-                          : "the voters do not know who the members are, so all are needed: ";
+  const auto has_left = [](const auto& answer) { return answer.second.standing().has_left(); };
+  const char* cause = !voters_vouch_for_roster(survey)
+                          ? "the voters do not know who the members are, so all are needed: "
+                      : std::ranges::any_of(survey.answers, has_left)
+                          ? "workers that were drained and stopped may have been removed, and do not count: "
+                          : "";
   return must_wait(fmt::format("{}{}", cause, fmt::join(reasons, ", and ")), missing);
 }
 
@@ -194,6 +206,7 @@ void find_the_unheard(const Survey& survey, const Roster& earlier, bool may_have
   const Electorate members(earlier);
   const bool are_enough =
       recent.can_found(heard) && members.can_found(heard) &&
+      can_found_without_leavers(survey, earlier, heard) &&
       (voters_vouch_for_roster(survey) || (members.all_but(plan.witnesses).empty() && plan.emptied.empty()));
   const bool are_all_there = recent.all_but(plan.witnesses).empty() && plan.emptied.empty();
   plan.is_in_doubt = may_have_forgotten || !(are_enough || are_all_there);
@@ -313,6 +326,7 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
   const bool may_miss_records = !Electorate(with_recent_members(earlier)).can_found(plan.intact);
   if (may_miss_records) give_up_recent_members(plan.roster);
   plan.needs_all_intact = may_miss_records || !Electorate(earlier).can_found(plan.intact) ||
+                          !can_found_without_leavers(survey, earlier, plan.intact) ||
                           voters_know_another_history(survey) || !voters_vouch_for_roster(survey);
   plan.electors = plan.needs_all_intact ? plan.roster : earlier;
   plan.emptied = too_many_empty_disks(survey, plan, earlier);

@@ -227,6 +227,14 @@ void Generations::note_roster(Revision at_least) {
           "a worker has the root of the generation that it works in");
   if (latest.workers().SerializeAsString() != own.roster().workers().SerializeAsString())
     *own.mutable_roster() = std::move(latest);
+  if (!is_leaving_) own.clear_has_left();  // the roster tells what has become of it
+}
+
+Status Generations::note_leaving() {
+  is_leaving_ = true;
+  const Member* listed = registry_.find(self_.name);
+  if (!listed || !listed->draining || active_format_ < format_of(Feature::leaving_workers)) return {};
+  return capture([&] { file_.get().set_has_left(true), file_.save().value(); });
 }
 
 void Generations::keep_saving(Seconds interval) {

@@ -75,6 +75,8 @@ void Membership::State::leave() {
   joined = false;
   changed.notify();
   if (name_guard_.objection()) return;
+  // Before it shows as down, since from then on it can be removed.
+  std::ignore = race({[&] { std::ignore = history.note_leaving(); }, [] { sleep_for(kTimeoutToLeave); }});
   const auto say_goodbye = [&] {
     role_.act(false);
     registry.edit(self.name, [&](pb::WorkerRecord& record) {

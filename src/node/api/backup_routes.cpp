@@ -40,6 +40,9 @@ RestoreServices restore_services(Worker& worker) {
 
 HttpReply Api::save_users(const HttpRequest&) {
   worker_.accounts().catch_up().value();
+  // A backup must also work on full disks, and can do without the numbers.
+  if (std::ranges::count(worker_.accounts().all().users(), 0u, &pb::User::number) > 0)
+    std::ignore = worker_.accounts().change(control::number_users);
   pb::Accounts saved;
   control::import_users(saved, worker_.accounts().all());
   control::import_former_names(saved, worker_.accounts().all());
@@ -72,24 +75,20 @@ HttpReply Api::save_block(const HttpRequest& request) {
 HttpReply Api::restore_users(const HttpRequest& request) {
   const auto saved = message_in<pb::Accounts>(request, document_memory_);
   for (const pb::User& user : saved.users()) control::check_user_name(user.name()).value();
-  std::vector<std::string> added;
+  std::vector<std::string> added, removed;
   const auto edit = [&](pb::Accounts& accounts) {
     request.check_client_waits();
-    // The client has found that an earlier backup brought this user, whom this one knows as removed.
-    const auto again = std::ranges::find(accounts.users(), parameter(request, "removed"), &pb::User::name);
-    if (again != accounts.users().end() && again->tokens().empty() &&
-        std::ranges::count(saved.former_names(), again->name()) > 0)
-      control::remove_user(accounts, std::string(again->name()));
+    removed = control::import_removals(accounts, saved, parameter(request, "removed"));
     added = control::import_users(accounts, saved);
     control::import_former_names(accounts, saved);
   };
   worker_.accounts().change(edit).value();
-  request.remark(fmt::format("added {} users", added.size()));
+  request.remark(fmt::format("added {} users, and removed {}", added.size(), removed.size()));
   std::vector<std::string> reused;
   for (const std::string& name : saved.former_names()) {
     if (!worker_.accounts().user(name).name().empty()) reused.push_back(name);
   }
-  return reply_with({{"added", added}, {"reused_names", reused}});
+  return reply_with({{"added", added}, {"removed", removed}, {"reused_names", reused}});
 }
 
 HttpReply Api::restore_saved_job(const HttpRequest& request) {

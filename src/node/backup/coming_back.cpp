@@ -1,5 +1,6 @@
 #include "node/backup/coming_back.hpp"
 
+#include "control/jobs/awaiting_owner.hpp"
 #include "control/jobs/pins.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/readers.hpp"
@@ -10,17 +11,22 @@ namespace {
 
 // That is no change by its owner, so a later backup's renewal still counts as later.
 void give_back_time_left(pb::Job& job, double saved_at_s) {
-  const double changed_at_s = job.pin().changed_at_s();
+  const pb::Pin before = job.pin();
   control::make_up_for_outage_so_far(job, saved_at_s);
-  if (job.has_pin()) job.mutable_pin()->set_changed_at_s(changed_at_s);
+  if (job.has_pin())
+    control::set_times(*job.mutable_pin(), before.changed_at_s(), control::asked_at_s(before));
 }
 
-// A pin that still ran leaves no trace, so that a backup with the matrix can bring it. One that was over
-// says when, so that no earlier backup does.
+// A pin that still ran holds nothing, until a backup with the matrix brings it. That may be an earlier one,
+// so a renewal is noted. One that was over says when, so that no earlier backup brings it.
 void do_without_matrix(pb::Job& job, double saved_at_s) {
   const pb::Pin pin = pin_of(job);
+  const bool is_renewed = job.pin().changed_at_s() > 0 && pin.until_s() > saved_at_s;
+  give_back_time_left(job, saved_at_s);
+  const pb::Pin renewal = is_renewed ? job.pin() : pin.without_matrix();
   job.clear_pin();
   job.mutable_options()->set_keep_s(0);
+  if (renewal.until_s() > 0) *job.mutable_pin()->mutable_without_matrix() = renewal;
   if (is_given_up(pin) || (pin.until_s() > 0 && pin.until_s() <= saved_at_s))
     job.mutable_pin()->set_changed_at_s(std::max(pin.until_s(), pin.changed_at_s()));
 }
@@ -28,12 +34,23 @@ void do_without_matrix(pb::Job& job, double saved_at_s) {
 // The backup may be of this very cluster, so only a pin that is news to `own` gets back its time.
 bool is_news(const pb::Job& saved, const pb::Job& own) {
   const pb::Pin theirs = pin_of(saved), ours = pin_of(own);
-  if (theirs.changed_at_s() > ours.changed_at_s()) return true;
+  if (theirs.changed_at_s() > ours.changed_at_s() || control::asked_at_s(theirs) > control::asked_at_s(ours))
+    return true;
   // Otherwise its owner has shortened it since.
   const bool never_had_it = theirs.changed_at_s() == ours.changed_at_s() ||
                             own.options().keep_s() < saved.options().keep_s() ||
                             (ours.until_s() == 0 && !is_given_up(ours));
   return never_had_it && theirs.until_s() > ours.until_s();
+}
+
+bool note_renewal(pb::Job& own, const pb::Pin& renewal) {
+  const pb::Pin& noted = own.pin().without_matrix();
+  if (renewal.changed_at_s() <= std::max(noted.changed_at_s(), control::asked_at_s(own.pin()))) return false;
+  const double until_s = std::max(noted.until_s(), renewal.until_s());
+  *own.mutable_pin() = pin_of(own);
+  *own.mutable_pin()->mutable_without_matrix() = renewal;
+  own.mutable_pin()->mutable_without_matrix()->set_until_s(until_s);
+  return true;
 }
 
 }  // namespace
@@ -46,6 +63,7 @@ pb::Job as_it_comes_back(const pb::SavedJob& saved) {
   if (!control::has_ended(job.state())) {
     job.clear_affinity(), job.clear_allocation(), job.clear_low_rank_allocation(), job.clear_reserved_for();
     job.mutable_matrix()->clear_kept_at_site();
+    control::await_owner(job);
   } else if (saved.with_matrix() || control::awaits_acknowledgement(job)) {
     // The matrix is checked before it counts: by the restore, or when its owner sends it again.
     give_back_time_left(job, saved.saved_at_s());
@@ -57,6 +75,8 @@ pb::Job as_it_comes_back(const pb::SavedJob& saved) {
 }
 
 pb::Job in_place_of(const pb::Job& own, pb::Job incoming, bool with_matrix) {
+  incoming.set_epoch(std::max(incoming.epoch(), own.epoch()));
+  if (incoming.state() == pb::DELETED) return incoming;
   // Its readers and its matrix stay as the cluster has them.
   incoming.set_subject(own.subject());
   *incoming.mutable_shared_with() = own.shared_with();
@@ -66,7 +86,6 @@ pb::Job in_place_of(const pb::Job& own, pb::Job incoming, bool with_matrix) {
     *incoming.mutable_pin() = own.pin();
     if (with_matrix) merge_pin(incoming, theirs);
   }
-  incoming.set_epoch(std::max(incoming.epoch(), own.epoch()));
   return incoming;
 }
 
@@ -80,7 +99,9 @@ bool merge_saved_pin(pb::Job& own, const pb::SavedJob& saved) {
   if (!saved.with_matrix() && theirs.until_s() <= saved.saved_at_s())
     return (is_given_up(theirs) || ours.until_s() == 0) && merge_pin(own, pin_of(as_it_comes_back(saved)));
   const bool has_matrix = ours.until_s() > control::time_for_expiry_s() && !ours.unchecked();
-  if (!(saved.with_matrix() || has_matrix) || !is_news(job, own)) return false;
+  if (!saved.with_matrix() && !has_matrix)
+    return note_renewal(own, as_it_comes_back(saved).pin().without_matrix());
+  if (!is_news(job, own)) return false;
   pb::Job as_of_now = job;
   give_back_time_left(as_of_now, saved.saved_at_s());
   if (!merge_pin(own, pin_of(as_of_now))) return false;

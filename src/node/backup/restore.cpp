@@ -75,6 +75,9 @@ class JobRestore : RestoreServices {
     }
     Restored reply;
     reply.set_id(job_.id());
+    if (outcome == Restored::ADDED && job_.awaits_owner() && !directory.may_write(Feature::awaiting_owners))
+      throw Failure(error(Code::conflict, "it has not ended, and so needs `farsolve upgrade finish` first"));
+    const bool deletes = outcome == Restored::ADDED && own && job_.state() == pb::DELETED;
     const bool is_known = outcome == Restored::KNOWN && own;
     const bool changes_pin = is_known && merge_saved_pin(*own, saved_);
     if (outcome == Restored::ADDED || is_known) {
@@ -92,6 +95,8 @@ class JobRestore : RestoreServices {
       store.reconsider(bucket);
     const bool is_there = outcome == Restored::ADDED || outcome == Restored::KNOWN;
     reply.set_outcome(is_rival && is_there ? Restored::SET_ASIDE : outcome);
+    reply.set_has_deleted(is_there && deletes);
+    reply.set_awaits_owner(is_there && own && own->awaits_owner() && !control::has_ended(own->state()));
     return reply;
   }
 

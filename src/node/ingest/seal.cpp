@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "control/jobs/awaiting_owner.hpp"
 #include "control/jobs/binding.hpp"
 #include "control/jobs/flushed_rows.hpp"
 #include "control/jobs/lineage.hpp"
@@ -397,6 +398,8 @@ pb::Job Uploads::seal_any(pb::Job job, Submission submission, bool just_opened) 
     touch_now_and_then(id);
     job = claims_.obtain(job);
   }
+  Scope while_it_commits;
+  claims_.holds().keep_renewing(job, while_it_commits);
   if (job.state() == pb::UPLOADING)
     job = submission.model ? seal_model(job, submission) : seal(job, submission);
   // Their record may be from before the id last came free.
@@ -556,6 +559,11 @@ void Uploads::put_listing(const pb::StoredMatrix& patched, const Submission& sub
 // Whatever a job that has this very input still needs of it.
 pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
   const Digest input = job.input_digest();
+  if (job.awaits_owner() && !control::has_ended(job.state())) {
+    job = table_.update(job.id(), control::stop_awaiting_owner).value();
+    records_.secure_again(job).value();
+    refuse_if_spent(job);
+  }
   const bool is_due = !submission.rereadable || control::has_ended(job.state());
   if (!takes_parts(job) && !(is_due && job.has_provisional())) return job;
   if (takes_parts(job) && job.has_patch() && submission.shape.has_patch())

@@ -87,9 +87,9 @@ void Import::admit(std::vector<StoredRecord> unheard, const pb::Job* listed,
 // The cluster may have the job from a backup without its matrix, and so without the pin of its options.
 void Import::admit_kept_matrix(std::span<StoredRecord> unheard, const pb::Job& job,
                                std::vector<StoredRecord>& counted) {
-  if (!control::is_done(job) || job.has_pin() || job.options().keep_s() > 0) return;
+  if (!control::is_done(job) || !has_no_own_pin(job) || job.options().keep_s() > 0) return;
   const StoredRecord* ours = latest_before(kEver, counted, job);
-  if (ours && ours->job.has_pin()) return;
+  if (ours && !has_no_own_pin(ours->job)) return;
   for (const pb::Job& imported : ends_of_chains(unheard)) {
     if (!is_same_job(imported, job) || !control::is_done(imported) || imported.options().keep_s() <= 0 ||
         with_its_pin(imported, unheard).has_pin())
@@ -102,8 +102,10 @@ void Import::admit_kept_matrix(std::span<StoredRecord> unheard, const pb::Job& j
     for (const std::string& reader : control::readers_on_record(shares, job)) {
       if (!control::has_reader(listed->second, reader)) control::remove_reader(shares, reader);
     }
-    shares.mutable_pin()->set_until_s(end_without_absence_s(job, pin_of(imported), inheritance_.served_at_s));
-    shares.mutable_pin()->set_changed_at_s(imported.timing().ended_at_s());
+    pb::Pin pin;
+    pin.set_until_s(end_without_absence_s(job, pin_of(imported), inheritance_.served_at_s));
+    pin.set_changed_at_s(imported.timing().ended_at_s());
+    merge_pin_into(shares, job, pin);
     std::erase_if(counted, is_of_shares);
     return counted.push_back(write_record(store_, inheritance_, shares, kSharesIndex));
   }

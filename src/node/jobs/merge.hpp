@@ -8,12 +8,11 @@
 // without I/O.
 //
 // 1. It adds what the cluster lacks: a job under a free id, or a job's acknowledgement, x or longer pin.
-// 2. It brings back nothing that the cluster has ended. A pin that its owner has given up ends,
-//    whichever side knows of that, unless the other has changed it later.
-// 3. It ends no job, since clients may have been shown that job since.
+// 2. It brings back nothing that the cluster has ended.
+// 3. A job that was deleted, and a pin that was given up, end whichever side knows of that, unless the owner
+//    has pinned the matrix later. Another submission of the same numbers is another job, and stays.
 // 4. What cannot have its id is set aside as the first admin's, and is not dropped.
-// 5. So a repetition changes nothing, and the order decides only who gets a contested id, and whether a job
-//    that only one side knows as deleted is there.
+// 5. So a repetition changes nothing, and the order decides only who gets a contested id.
 namespace farsolve::node {
 
 // The same numbers may have been submitted again, once the id was free.
@@ -38,8 +37,13 @@ bool is_id_of_imported_rival(const std::string& id);
 pb::Pin pin_of(const pb::Job& job);
 // By its owner, and not because the matrix was found to be gone.
 bool is_given_up(const pb::Pin& pin);
+// It has never been pinned, renewed or given up by itself, whatever a backup without its matrix says.
+inline bool has_no_own_pin(const pb::Job& job) {
+  return job.pin().until_s() == 0 && job.pin().changed_at_s() == 0;
+}
 // Of the same job. The longer pin wins, since the times of two histories do not order their renewals, unless
-// it has been given up since. Returns whether `own` has changed.
+// it has been given up since. A pin that runs lets Pin.without_matrix count. Returns whether `own` has
+// changed.
 bool merge_pin(pb::Job& own, const pb::Pin& incoming);
 
 }  // namespace farsolve::node

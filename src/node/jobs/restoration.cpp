@@ -8,6 +8,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/etcd/pins_key.hpp"
+#include "control/jobs/awaiting_owner.hpp"
 #include "control/jobs/job_record.hpp"
 #include "control/jobs/matrix_findings.hpp"
 #include "control/jobs/pins.hpp"
@@ -47,9 +48,23 @@ bool vouches_for(const pb::Job* listed, const pb::Job& record) {
          stage_of(listed->recorded_state()) >= stage_of(record.state());
 }
 
+// Its owner's repeat writes a second record, without the mark. One from before the restore proves nothing.
+bool has_stopped_awaiting_owner(std::span<const StoredRecord> records, const pb::Job& job) {
+  const auto is_its_own = [&](const StoredRecord& record) {
+    return record.job.state() == pb::QUEUED && is_same_job(record.job, job);
+  };
+  std::optional<control::Ballot> marked_in, unmarked_in;
+  for (const StoredRecord& record : records | std::views::filter(is_its_own)) {
+    auto& latest = record.job.awaits_owner() ? marked_in : unmarked_in;
+    latest = std::max(latest.value_or(0), record.stamp.generation());
+  }
+  return marked_in && unmarked_in >= marked_in;
+}
+
 // A job of an impossible shape must neither reach the queue nor keep the others from being restored.
 pb::Job job_of(pb::Job record) {
   record.clear_recorded_in_era();
+  if (record.awaits_owner() && record.state() == pb::QUEUED) control::await_owner(record);
   const Status possible = check_shape(shape_of(record));
   if (possible || control::has_ended(record.state())) return record;
   probe("node.impossible_record");
@@ -275,6 +290,8 @@ class Restorer {
     const std::string& id = kept->job.id();
     if (is_contested)
       amendments_.emplace_back(id, [](pb::Job& job) { return job.set_contested(true), Status(); });
+    if (has_stopped_awaiting_owner(records, kept->job))
+      amendments_.emplace_back(id, control::stop_awaiting_owner);
     if (!overruled.empty()) {
       probe("node.records_conflict");
       spdlog::error("Job {} has conflicting records, and one is kept", id);

@@ -36,9 +36,11 @@ void grant(pb::Claim& claim) {
   claim.set_state(pb::Claim::GRANTED);
   claim.set_grants(claim.grants() + 1);
   claim.clear_outgrown_at_s();
+  claim.clear_leaves_cache();
 }
 
 pb::Job Claims::obtain(const pb::Job& job) {
+  holds_.renew(job);
   if (job.state() != pb::UPLOADING || holds_room(job.claim())) return job;
   store::Ledger ledger = finder_.ledger_for(job.id());
   const store::Line whole_line = ledger.line;

@@ -17,6 +17,7 @@
 #include "node/jobs/matrix_keeper.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/jobs/upload_expiry.hpp"
+#include "node/room/idle_load_cases.hpp"
 #include "node/worker/drain_mark.hpp"
 #include "node/worker/planned_stop.hpp"
 #include "scheduler/schedule.hpp"
@@ -169,6 +170,8 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   scope_.spawn([this] { keep_lost_records(members_, table_, store_, records_); });
   scope_.spawn([this] { review_pauses_while_coordinator(); });
   scope_.spawn([this] { count_newcomers_while_coordinator(); });
+  scope_.spawn(
+      [this] { release_idle_load_cases(table_, members_, [this] { return members_.is_coordinator(); }); });
   scope_.spawn([this] { keep_matrices(members_, table_, store_, config_.settings); });
   scope_.spawn([this] { keep_pins_through_outages(members_, table_, records_); });
 }

@@ -715,14 +715,40 @@ TEST_F(Matrices, ACacheWithAnOpenLoadCaseGetsItsParityOnceTheDisksHaveRoomAndNoS
   });
 }
 
-TEST_F(Matrices, ACacheWithAnOpenLoadCaseIsExpectedToFailToBeEvicted) {
+TEST_F(Matrices, ACacheWithAnIdleLoadCaseIsEvicted) {
   cluster.run([&] {
     solve("job");
     cluster.at("a1", [](Worker& w) { return w.uploads().create("open", {160}, "job", {}, {}, {true}); })
         .value();
     fill_for_a_while({kWorkers.begin(), kWorkers.end()});
-    const bool is_evicted = !matrix().stored;
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_evicted), "is_evicted");
+    EXPECT_FALSE(matrix().stored);
+    EXPECT_THAT(parts(), testing::IsEmpty());
+  });
+}
+
+TEST_F(Matrices, ACacheStaysOnFullDisksWhileALoadCaseIsAtWork) {
+  cluster.run([&] {
+    solve("job");
+    const auto ask = [](Worker& w) { return w.uploads().create("open", {160}, "job", {}, {}, {true}); };
+    cluster.at("a1", ask).value();
+    const auto keep_asking = [&] {
+      for (;; sleep_for(Seconds(8))) std::ignore = cluster.once_at("a1", ask);
+    };
+    race({keep_asking, [&] { fill_for_a_while({kWorkers.begin(), kWorkers.end()}); }}).value();
+    EXPECT_EQ(parts().size(), kParts);
+    EXPECT_EQ(solve("open", {}, "job").state(), pb::SOLVED);
+  });
+}
+
+TEST_F(Matrices, AnIdleLoadCaseGoesOnIfNobodyHasNeededTheRoom) {
+  cluster.settings.cache_retention_s = 100;
+  cluster.run([&] {
+    solve("job");
+    cluster.at("a1", [](Worker& w) { return w.uploads().create("case", {160}, "job"); }).value();
+    sleep_for(Seconds(1000));
+    EXPECT_EQ(status("case").job.claim().state(), pb::Claim::LAPSED);
+    EXPECT_EQ(solve("case", {}, "job").state(), pb::SOLVED);
+    EXPECT_TRUE(parts_go());
   });
 }
 

@@ -77,7 +77,7 @@ void look_for_victims_that_are_back(const Services& services, const pb::Job& see
 
 // Nothing if the job may run again.
 std::optional<std::string> reason_to_stay_paused(const Services& services, const pb::Job& job) {
-  if (job.pause().cause() == pb::Pause::PARITY_FIRST) return job.reason();
+  if (job.pause().cause() == pb::Pause::PARITY_FIRST || job.awaits_owner()) return job.reason();
   if (job.pause().cause() == pb::Pause::MISSING_INPUT) {
     const MissingInput missing = find_missing_input(services.store, job);
     return missing.any() ? std::optional(reason_for(missing, job, services.directory)) : std::nullopt;

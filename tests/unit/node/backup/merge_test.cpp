@@ -165,6 +165,108 @@ TEST_P(Merges, TheLongerPinWinsWhicheverBackupHasTheMatrix) {
   });
 }
 
+TEST_P(Merges, ARenewalThatComesBeforeItsMatrixCountsOnceThatHasComeAndHoldsNothingBefore) {
+  cluster.run([&] {
+    const Names ids{"renewed", "twice", "given-up", "imported"};
+    leave_the_few_behind();
+    for (const std::string& id : ids) solve(id, 1, 3600);
+    const Backup weekly = back_up();
+    pin("twice", 7200);
+    const Backup monday = back_up(false);
+    for (const std::string& id : ids) pin(id, kWeekS);
+    const Backup tuesday = back_up(false);
+    go_on_with_the_few(), restore(monday, "twice");
+    for (const std::string& id : ids) {
+      restore(tuesday, id);
+      EXPECT_FALSE(matrix(id).stored) << id;
+    }
+    pin("given-up", 0), lose_the_voters();
+    for (const char* id : {"renewed", "twice", "given-up"}) restore(weekly, id);
+    EXPECT_FALSE(matrix("given-up").pinned);
+    import(most);
+    for (const char* id : {"renewed", "twice", "imported"}) {
+      EXPECT_TRUE(matrix(id).is_usable()) << id;
+      EXPECT_NEAR(matrix(id).kept_until_s.value_or(0) - this_runtime().cluster_time_s(), kWeekS, 500) << id;
+    }
+    pin("renewed", 0), restore(tuesday, "renewed"), restore(weekly, "renewed"), sleep_for(kTimeToCollect);
+    EXPECT_THAT(blocks_in(listed("renewed")->matrix().bucket()), IsEmpty());
+  });
+}
+
+TEST_P(Merges, ADeletionWinsInEitherOrderAndGivesTheRoomBack) {
+  cluster.run([&] {
+    const Names ids{"first", "last", "imported", "submitted-again", "pinned-again"};
+    leave_the_few_behind();
+    for (const std::string& id : ids) solve(id, 1, kWeekS);
+    const Backup weekly = back_up();
+    for (const std::string& id : ids) erase(id);
+    const Backup daily = back_up();
+    go_on_with_the_few();
+    const std::string x = solve("submitted-again", 1);
+    restore(daily, "first");
+    for (const char* id : {"first", "last", "imported", "pinned-again"}) restore(weekly, id);
+    pin("pinned-again", 2 * kWeekS);
+    for (const char* id : {"last", "submitted-again", "pinned-again"}) restore(daily, id);
+    EXPECT_EQ(listed("last")->state(), pb::DELETED);
+    import(most), restore(weekly, "last"), restore(weekly, "imported");
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      sleep_for(kTimeToCollect);
+      for (const char* id : {"first", "last", "imported"}) {
+        EXPECT_EQ(listed(id)->state(), pb::DELETED) << id;
+        const pb::Job& saved = weekly.jobs.at(id).job();
+        EXPECT_THAT(blocks_in(saved.matrix().bucket()), IsEmpty()) << id;
+        EXPECT_THAT(blocks_in(saved.result().bucket()), IsEmpty()) << id;
+      }
+      EXPECT_EQ(x_of("submitted-again"), x);
+      EXPECT_EQ(x_of("pinned-again"), x);
+    }
+  });
+}
+
+TEST_P(Merges, AJobThatHadNotEndedRunsOnlyOnceItsOwnerRepeatsIt) {
+  cluster.run([&] {
+    const Names ids{"repeated", "solved", "cancelled", "unwanted"};
+    const auto cancel = [&](const char* id) {
+      at_worker([&](Worker& w) { return w.jobs().cancel(id).value(); });
+    };
+    leave_the_few_behind();
+    cluster.world.conditions().work_time = Seconds(2);
+    for (const std::string& id : ids) submit(System(id, 24, 1));
+    const Backup early = back_up();
+    for (const std::string& id : ids) ASSERT_EQ(early.jobs.at(id).job().state(), pb::QUEUED) << id;
+    cancel("cancelled");
+    cluster.world.conditions().work_time = world::Conditions().work_time;
+    const std::string x = x_of("solved");
+    const Backup late = back_up();
+
+    go_on_with_the_few();
+    for (const std::string& id : ids) restore(early, id);
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      sleep_for(Seconds(4000));
+      for (const std::string& id : ids) EXPECT_EQ(listed(id)->pause().cause(), pb::Pause::RESTORED) << id;
+    }
+    for (const char* id : {"solved", "cancelled"}) EXPECT_EQ(restore(late, id), id);
+    EXPECT_EQ(x_of("solved"), x);
+    EXPECT_EQ(listed("cancelled")->state(), pb::CANCELLED);
+    EXPECT_EQ(cluster.commit(via, System("repeated", 24, 2)).error().code, Code::conflict);
+    EXPECT_TRUE(listed("repeated")->awaits_owner());
+
+    // The voters forget that it was repeated, and the workers do not.
+    const Snapshot before = GetParam() % 2 ? cluster.etcd.snapshot() : empty;
+    cluster.world.conditions().work_time = Seconds(2);
+    cluster.commit(via, System("repeated", 24, 1)).value();
+    ASSERT_FALSE(control::has_ended(listed("repeated")->state()));
+    cluster.etcd.roll_back(before);
+    cluster.world.conditions().work_time = world::Conditions().work_time;
+    expect_close(x_of("repeated"), x);
+
+    const std::string bucket = listed("unwanted")->matrix().bucket();
+    ASSERT_THAT(blocks_in(bucket), testing::Not(IsEmpty()));
+    erase("unwanted"), sleep_for(kTimeToCollect);
+    EXPECT_THAT(blocks_in(bucket), IsEmpty());
+  });
+}
+
 TEST_P(Merges, AJobThatIsSetAsideTakesOnlyItsOwnMatrixAlong) {
   cluster.run([&] {
     leave_the_few_behind(), solve("dam", 1, kWeekS);
@@ -294,18 +396,21 @@ TEST_P(Merges, AnotherSubmissionOfTheSameNumbersKeepsItsPin) {
 
 TEST_P(Merges, AnImportGivesARestoredJobItsPinAndRevivesNoneThatWasGivenUp) {
   cluster.run([&] {
-    solve("common", 1, kWeekS), solve("other", 1, kWeekS), leave_the_few_behind();
-    pin("common", 2 * kWeekS), pin("other", 0);
+    solve("common", 1, kWeekS), solve("other", 1, kWeekS), solve("renewed", 1, kWeekS),
+        leave_the_few_behind();
+    pin("common", 2 * kWeekS), pin("other", 0), pin("renewed", 0);
     const std::string x = solve("dam", 1, kWeekS);
     const Backup backup = back_up(false);
-    go_on_with_the_few(), restore(backup, "dam"), pin("common", 0), sleep_for(kUntilAllIsQuiet);
-    // The outage has made it longer, which nothing tells from a renewal.
+    go_on_with_the_few(), restore(backup, "dam"), pin("common", 0), pin("renewed", kWeekS),
+        sleep_for(kUntilAllIsQuiet);
+    // The outage has made it longer, which is no renewal.
     ASSERT_GT(listed("other")->pin().changed_at_s(), backup.jobs.at("other").job().pin().changed_at_s());
     import(most);
     for (int i = 0; i < 2; ++i, lose_the_voters()) {
       sleep_for(kTimeToCollect);
-      EXPECT_TRUE(matrix("dam").pinned && matrix("other").pinned);
-      EXPECT_THAT(blocks_in(listed("common")->matrix().bucket()), IsEmpty());
+      EXPECT_TRUE(matrix("dam").pinned && matrix("renewed").pinned);
+      for (const char* id : {"common", "other"})
+        EXPECT_THAT(blocks_in(listed(id)->matrix().bucket()), IsEmpty()) << id;
     }
     expect_close(solve_load_case("wind", "dam", 1), x);
   });

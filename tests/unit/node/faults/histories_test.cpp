@@ -138,17 +138,16 @@ TEST_P(RemovedWorkers, WhoseRecordsHadNotMovedKeepThemForAnImport) {
 
 using AnImport = Histories;
 
-TEST_P(AnImport, DeletesNoJobOfTheClusterAndReportsThat) {
+TEST_P(AnImport, DeletesWhatWasDeletedButNoLaterSubmissionAndReportsThat) {
   cluster.run([&] {
-    const std::string common = solve("common", 2);
-    leave_the_few_behind();
+    solve("common", 2), leave_the_few_behind();
     solve("dam", 1), erase("dam"), erase("common");
     go_on_with_the_few();
     const std::string x = solve("dam", 1);
-    EXPECT_EQ(import(most).size(), 2u);
+    EXPECT_EQ(import(most).size(), 1u);
     for (int i = 0; i < 2; ++i, lose_the_voters()) {
       EXPECT_EQ(x_of("dam"), x);
-      EXPECT_EQ(x_of("common"), common);
+      EXPECT_EQ(listed("common")->state(), pb::DELETED);
     }
   });
 }

@@ -113,8 +113,10 @@ TEST_P(LostKnowledge, AnImportResumesNoShareOfAJobThatItsWorkersKnowAsDeleted) {
   cluster.run([&] {
     end_access_unheard(), erase("dam"), sleep_for(GetParam() % 2 ? kTimeToCollect : Seconds(0));
     go_on_with_the_few(), share("dam", "dan"), import(most);
-    for (int i = 0; i < 2; ++i, lose_the_voters())
-      EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("dan"));
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      EXPECT_EQ(listed("dam")->state(), pb::DELETED);
+      EXPECT_THAT(listed("dam")->shared_with(), IsEmpty());
+    }
   });
 }
 

@@ -9,11 +9,22 @@ namespace {
 
 class ReturningWorkers : public Histories {
  protected:
+  void drain_and_stop(const Names& names) {
+    for (const std::string& name : names)
+      ask([&](Worker& worker) { return worker.members().set_draining(name, true); }).value();
+    sleep_for(kUntilAllIsQuiet);
+    for (const std::string& name : names) {
+      cluster.once_at(name, [](Worker& worker) { return worker.leave(), Status(); }).value();
+      cluster.world.node(name).crash();
+    }
+    sleep_for(kUntilAllIsQuiet);
+  }
+
   // Returns the x of a job that only the few know.
-  std::string start_removed_workers_first(bool voters_have_a_copy = false) {
+  std::string start_removed_workers_first(bool voters_have_a_copy = false, bool are_drained = false) {
     sleep_for(kUntilAllIsQuiet);
     const Snapshot voters = voters_have_a_copy ? cluster.etcd.snapshot() : empty;
-    stop(most);
+    are_drained ? drain_and_stop(most) : stop(most);
     for (const std::string& name : most)
       ask([&](Worker& worker) { return worker.members().remove(name); }).value();
     const std::string x = solve("dam", 1);
@@ -118,8 +129,36 @@ TEST_P(ReturningWorkers, ThatRemovedOnesHaveLeftOutKeepTheirJobsUntilAnOperatorI
   });
 }
 
+TEST_P(ReturningWorkers, ThatWereDrainedAndStoppedWaitEvenIfAllVotersGoBackToCopiesFromBefore) {
+  cluster.run([&] {
+    const std::string x = start_removed_workers_first(true, true);
+    EXPECT_EQ(refusal_of_status("dam"), Code::unavailable);
+    EXPECT_THAT(recover({}).error().message, HasSubstr("may have been removed"));
+    start(few), sleep_for(kUntilAllIsQuiet), via = "a1";
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
+TEST_P(ReturningWorkers, ThatWereDrainedAndStoppedCountAgainOnceTheyHaveBeenBack) {
+  cluster.run([&] {
+    const std::string x = solve("dam", 1);
+    drain_and_stop(most), start(most), sleep_for(3 * kUntilAllIsQuiet);
+    stop(all), cluster.etcd.roll_back(cluster.etcd.snapshot()), start(most), via = "a2";
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
+TEST_P(ReturningWorkers, ThatWereDrainedAndStoppedHoldNobodyUpAsPartOfAMinority) {
+  cluster.run([&] {
+    const std::string x = solve("dam", 1);
+    drain_and_stop({"a2", "b2"}), stop(all), cluster.etcd.roll_back(cluster.etcd.snapshot());
+    start({all.begin(), all.end() - 1});
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
 // A known issue: every disk that starts is then as after a power cut with a minority lost.
-TEST_P(ReturningWorkers, IsExpectedToFailToWaitIfAllVotersGoBackToCopiesFromBeforeTheirRemoval) {
+TEST_P(ReturningWorkers, ThatHadDiedAreExpectedToFailToWaitIfAllVotersGoBackToCopiesFromBefore) {
   cluster.run([&] {
     start_removed_workers_first(true);
     const Code refusal = refusal_of_status("dam");

@@ -17,6 +17,15 @@ class RivalsForRoom : public testing::Test {
       cluster.world.node(name).drive().set_capacity(Bytes(matrices * kOrder * kOrder * kNumberBytes / 8));
   }
 
+  void take_from_disks(Index matrices) {
+    for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"})
+      cluster.world.node(name).drive().set_taken_by_others(matrices * kOrder * kOrder * kNumberBytes / 8);
+  }
+
+  Bytes room_in_demand() {
+    return cluster.at("b1", [](Worker& w) { return Result(w.store().room_in_demand()); }).value();
+  }
+
   Result<UploadPlan> open(const std::string& via, const std::string& id, Sender sender = {}) {
     return cluster.at(via, [&](Worker& w) { return w.uploads().create(id, {kOrder}, {}, {}, {}, sender); });
   }
@@ -48,19 +57,14 @@ TEST_F(RivalsForRoom, HaveNoCacheEvictedIfThatCouldNotLetBothIn) {
     open("a1", "abandoned").value();
     ASSERT_FALSE(open("a1", "newcomer"));
     sleep_for(Seconds(2));
-    EXPECT_EQ(cluster.at("b1", [](Worker& w) { return Result(w.store().room_in_demand()); }).value(), 0);
+    EXPECT_EQ(room_in_demand(), 0);
   });
 }
 
 // Each upload fits, and two would on empty disks.
 TEST_F(RivalsForRoom, HaveCachesEvictedOnlyIfBothShowSignsOfLife) {
-  resize_disks(18);
-  for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"})
-    cluster.world.node(name).drive().set_taken_by_others(12 * kOrder * kOrder * kNumberBytes / 8);
+  resize_disks(18), take_from_disks(12);
   cluster.run([&] {
-    const auto room_in_demand = [&] {
-      return cluster.at("b1", [](Worker& w) { return Result(w.store().room_in_demand()); }).value();
-    };
     open("a1", "abandoned").value();
     sleep_for(Seconds(cluster.settings.upload_expiry_s / 2));
     ASSERT_FALSE(open("a1", "newcomer"));
@@ -81,6 +85,31 @@ TEST_F(RivalsForRoom, HaveCachesEvictedOnlyIfBothShowSignsOfLife) {
           return !open("b2", "third") && room_in_demand() > 0;
         },
         Seconds(60)));
+  });
+}
+
+TEST_F(RivalsForRoom, HaveNoCacheEvictedForOneThatHasJustBeenAbandoned) {
+  resize_disks(18), take_from_disks(12);
+  cluster.run([&] {
+    open("a1", "abandoned").value();
+    Bytes asked_for = 0;
+    EXPECT_TRUE(world::eventually([&] { return asked_for += room_in_demand(), open("a1", "newcomer").ok(); },
+                                  Seconds(600)));
+    EXPECT_EQ(asked_for, 0);
+  });
+}
+
+TEST_F(RivalsForRoom, HaveCachesEvictedAsSoonAsTheOtherStoresAPart) {
+  resize_disks(18), take_from_disks(12);
+  cluster.run([&] {
+    const System first("first", kOrder, 1);
+    open("a2", "first").value();
+    ASSERT_FALSE(open("a1", "newcomer"));
+    cluster.at("a2", [&](Worker& w) { return w.uploads().put_matrix_part(first.parts[0]); }).value();
+    sleep_for(Seconds(2));
+    ASSERT_FALSE(open("a1", "newcomer"));
+    sleep_for(Seconds(1));
+    EXPECT_GT(room_in_demand(), 0);
   });
 }
 
