@@ -14,6 +14,8 @@ constexpr Seconds kTick{1};
 constexpr Seconds kGrace{5};
 constexpr Seconds kRoomIsHeld{30};
 constexpr Bytes kLargeBucket = kMiB;
+constexpr Seconds kLongestPass{3};
+constexpr Index kMostWeighty = 64;
 // How long the cluster as a whole may take to notice a change.
 constexpr Seconds kLeastDelay{3};
 constexpr Seconds kLongestDelay{600};
@@ -144,7 +146,8 @@ void GarbageCollector::evict(LocalStore::Portion portion, Bytes wanted_free) {
     return;
   }
   const bool can_wait = now() - short_since_.try_emplace(portion, now()).first->second < kGrace + kTick;
-  std::vector<std::pair<Index, std::string>> oldest_first;
+  const Instant began = now();
+  Candidates oldest_first;
   if (portion == Portion::spares) {
     for (const auto& [bucket, verdict] : verdicts_) {
       const auto state = verdict.retention == Retention::cache ? local_store_.state(bucket) : std::nullopt;
@@ -157,7 +160,13 @@ void GarbageCollector::evict(LocalStore::Portion portion, Bytes wanted_free) {
     });
   }
   std::ranges::sort(oldest_first);
-  for (const auto& [age, bucket] : oldest_first) {
+  const std::size_t first_slight =
+      put_slight_ones_last(oldest_first, portion, wanted_free - disk_.space().free);
+  Instant collected_at = now();
+  for (std::size_t place = 0; const auto& [age, bucket] : oldest_first) {
+    // Each takes rounds to the voters, and there may be thousands. The next pass goes on with the spares.
+    if (place++ >= first_slight && portion == Portion::spares && now() - began > kLongestPass) return;
+    if (now() - collected_at > kLongestPass) collect(), collected_at = now();
     const auto state = local_store_.state(bucket);
     // An old cache that was just looked at is waited for, briefly, rather than a newer one evicted.
     if (state && can_wait && !is_settled(*state) && verdicts_[bucket].retention == Retention::cache) return;
@@ -184,6 +193,24 @@ void GarbageCollector::evict(LocalStore::Portion portion, Bytes wanted_free) {
     // What the others have may be of no use now.
     if (portion == Portion::everything) ask(bucket, *state);
   }
+}
+
+// Among the oldest caches that must go anyway, those that give most of the room go first. Returns their
+// number.
+std::size_t GarbageCollector::put_slight_ones_last(Candidates& oldest_first, Portion portion,
+                                                   Bytes lacking) const {
+  const auto gain = [&](const Candidates::value_type& candidate) -> Bytes {
+    const auto verdict = verdicts_.find(candidate.second);
+    if (verdict == verdicts_.end() || verdict->second.retention != Retention::cache) return 0;
+    const auto state = local_store_.state(candidate.second);
+    return portion == Portion::spares ? state->spare_bytes : state->bytes;
+  };
+  auto end = oldest_first.begin();
+  for (Bytes sum = 0; end != oldest_first.end() && sum < lacking;) sum += gain(*end++);
+  const auto is_weighty = [&](const auto& candidate) {
+    return gain(candidate) >= std::min(kLargeBucket, lacking / kMostWeighty);
+  };
+  return std::stable_partition(oldest_first.begin(), end, is_weighty) - oldest_first.begin();
 }
 
 // A home that is down, or silent, may never come back.

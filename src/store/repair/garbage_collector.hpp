@@ -39,11 +39,14 @@ class GarbageCollector {
     Instant spares_stay_until{};
   };
 
+  using Candidates = std::vector<std::pair<Index, std::string>>;  // the newest segment, and the bucket
+
   bool has_turn_for_hint();
   void find_due();
   bool is_due(const std::string& bucket);
   void collect();
   void evict(LocalStore::Portion portion, Bytes wanted_free);
+  std::size_t put_slight_ones_last(Candidates& oldest_first, Portion portion, Bytes lacking) const;
   // Of those of which this disk has a piece that is no home copy.
   std::set<BlockId> blocks_without_home(const std::string& bucket);
   bool hands_over(const std::string& bucket);

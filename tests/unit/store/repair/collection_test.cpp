@@ -93,6 +93,41 @@ TEST(Collection, EvictsSparesFirstThenTheOldestCacheAndNeverWhatIsKept) {
   });
 }
 
+// Each question takes as long as a few rounds to the voters.
+void fill_with_small_caches(Cluster& cluster, const Retention& of_large) {
+  cluster.retention = [&](const std::string& bucket) {
+    sleep_for(Seconds(0.2));
+    return bucket == "large" ? of_large : Retention::cache;
+  };
+  for (Index i = 0; i < 400; ++i) cluster.fill(fmt::format("small{}", i), 1, 512);
+  cluster.fill("large", 64, 500'000);
+  sleep_for(Seconds(3000));
+}
+
+TEST(Collection, FreesWhatIsDeletedWhileItEvictsHundredsOfSmallCaches) {
+  Retention of_large = Retention::keep;
+  for_seeds_with_upkeep(1, [&](Cluster& cluster) {
+    fill_with_small_caches(cluster, of_large);
+    const Bytes before = cluster.bytes_on_disks();
+    for (world::Node& node : cluster.world.nodes()) node.drive().set_capacity(node.drive().used());
+    sleep_for(Seconds(10));
+    of_large = Retention::drop;
+    cluster.world.node("w0000").run([&] { cluster.store("w0000")->reconsider("large"); });
+    EXPECT_TRUE(world::eventually([&] { return cluster.bytes_on_disks() < before / 2; }, Seconds(15)));
+  });
+}
+
+TEST(Collection, EvictsALargeCacheThatMustGoBeforeHundredsOfOlderSmallOnes) {
+  const Retention of_large = Retention::cache;
+  for_seeds_with_upkeep(1, [&](Cluster& cluster) {
+    fill_with_small_caches(cluster, of_large);
+    const Bytes before = cluster.bytes_on_disks();
+    for (world::Node& node : cluster.world.nodes()) node.drive().set_capacity(node.drive().used() + kGiB);
+    cluster.world.node("w0000").run([&] { cluster.store("w0000")->make_room(kGiB + before / 16 / 2); });
+    EXPECT_TRUE(world::eventually([&] { return cluster.bytes_on_disks() < before * 2 / 3; }, Seconds(15)));
+  });
+}
+
 TEST(Collection, KeepsWhatStandsInForAHomeThatIsAwayAndEvictsItWhenThatIsBack) {
   for_seeds_with_upkeep(3, [](Cluster& cluster) {
     cluster.retention = [](const std::string&) { return Retention::cache; };
