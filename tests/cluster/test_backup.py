@@ -271,7 +271,7 @@ def test_a_removed_user_who_was_given_a_token_between_two_restores_keeps_her_job
     assert (outcome["conflicts"], outcome["removed_users"]) == ([], ["alice"])
     assert cluster.ask("backup", scratch / "after")["deleted"] == 1
     assert cluster.status("alice/later")["state"] == "solved"
-    assert farsolve("list", config=scratch / "alice.toml").code == NOT_ALLOWED
+    assert Running(program(), "list", config=scratch / "alice.toml").wait().code == NOT_ALLOWED
 
 
 def test_a_restored_job_that_had_not_ended_waits_for_its_owner(

@@ -1,6 +1,7 @@
 // What a restore, an import and an old database each make of pins and of the matrices' records.
 #include "control/jobs/matrix_findings.hpp"
 #include "control/jobs/pins.hpp"
+#include "control/jobs/provisional.hpp"
 #include "control/jobs/retention.hpp"
 #include "node/backup/coming_back.hpp"
 #include "node/backup/restore.hpp"
@@ -226,23 +227,25 @@ TEST_P(Merges, ADeletionWinsInEitherOrderAndGivesTheRoomBack) {
 TEST_P(Merges, AJobThatHadNotEndedRunsOnlyOnceItsOwnerRepeatsIt) {
   cluster.run([&] {
     const Names ids{"repeated", "solved", "cancelled", "unwanted"};
-    const auto cancel = [&](const char* id) {
-      at_worker([&](Worker& w) { return w.jobs().cancel(id).value(); });
+    const auto edit = [&](const std::string& id, const std::function<void(pb::Job&)>& change) {
+      at_worker([&](Worker& w) {
+        return w.table().update(id, [&](pb::Job& job) { return change(job), Status(); }).value();
+      });
     };
     leave_the_few_behind();
     cluster.world.conditions().work_time = Seconds(2);
-    for (const std::string& id : ids) submit(System(id, 24, 1));
-    const Backup early = back_up();
-    for (const std::string& id : ids) ASSERT_EQ(early.jobs.at(id).job().state(), pb::QUEUED) << id;
-    cancel("cancelled");
+    for (const std::string& id : ids) submit(System(id, 24, 1)), edit(id, control::put_parity_first);
     cluster.world.conditions().work_time = world::Conditions().work_time;
+    const Backup early = back_up();
+    at_worker([&](Worker& w) { return w.jobs().cancel("cancelled").value(); });
+    edit("solved", control::resume);
     const std::string x = x_of("solved");
     const Backup late = back_up();
 
     go_on_with_the_few();
     for (const std::string& id : ids) restore(early, id);
     for (int i = 0; i < 2; ++i, lose_the_voters()) {
-      sleep_for(Seconds(4000));
+      sleep_for(kTimeToCollect);
       for (const std::string& id : ids) EXPECT_EQ(listed(id)->pause().cause(), pb::Pause::RESTORED) << id;
     }
     for (const char* id : {"solved", "cancelled"}) EXPECT_EQ(restore(late, id), id);
