@@ -18,6 +18,7 @@ namespace {
 
 // Measuring asks every worker, so only the front of a long line does it.
 constexpr Index kWaitersThatMeasure = 8;
+constexpr Index kClaimsMeasuredAtOnce = 4;
 // With more workers than this, it does so for only one of an upload's senders at a time, since each may ask.
 constexpr Index kWorkersThatAllMeasure = 32;
 constexpr Seconds kMeasurementLasts{1.5};
@@ -35,6 +36,20 @@ void refuse_if_just_measured(const pb::Job& job) {
   if (!waits(job) || age >= kMeasurementLasts) return;
   throw Failure(
       {Code::no_space, job.reason().empty() ? "the workers' disks are being measured" : job.reason()});
+}
+
+// A claim says what had no second copy at its commit. Those that have been made since are in the disks' own
+// figures. Returns whether there are any.
+bool note_copies_made(std::vector<pb::Claim>& committed, store::Store& store) {
+  bool any = false;
+  for_each_index(std::ssize(committed), kClaimsMeasuredAtOnce, [&](Index i) {
+    pb::Claim& claim = committed[i];
+    if (!claim.parity_deferred() || claim.uncopied_size() == 0) return;
+    const Bytes stored = store.room({claim.buckets().begin(), claim.buckets().end()}).stored;
+    const Bytes lacking = std::max<Bytes>(0, 2 * store::stored_size(claim).bytes - stored);
+    if (lacking < claim.uncopied_size()) claim.set_uncopied_size(lacking), any = true;
+  }).value();
+  return any;
 }
 
 }  // namespace
@@ -89,8 +104,12 @@ Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store:
   if (counted.buckets(claim) != ledger.buckets(claim)) room = measure(claim, counted);
 
   if (counted.needed(claim) > room.free + room.stored) room.stored += room_of_pieces(job, claim);
-  const auto shortage = counted.shortage(claim, room);
-  if (!shortage) return {};
+  if (!counted.shortage(claim, room)) return {};
+  // The room is measured anew, since a copy that is made in between must count once.
+  if (note_copies_made(counted.line.committed, store_)) {
+    room.free = std::min(room.free, measure(claim, counted).free);
+    if (!counted.shortage(claim, room)) return {};
+  }
   // Even behind others, so that all who fit get in together. But an idle claim lapses before any cache goes.
   store::Ledger alive = counted;
   for (auto* uploads : {&alive.line.granted, &alive.line.waiting_ahead})

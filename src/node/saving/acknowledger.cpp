@@ -165,9 +165,12 @@ void Acknowledger::see_through(const std::string& id) {
       probe("node.acknowledgement_failed");
       if (std::exchange(logged, tried.error().message) != tried.error().message)
         JobLog{id}.info("It cannot be acknowledged yet: {}", logged);
+      const bool met_full_disk = has_room && tried.error().code == Code::no_space;
+      // A try on full disks takes as long as an eviction, so that begins at once.
+      if (failures == 0 && met_full_disk) look_for_room(job, met_full_disk, short_since);
       if (++failures == 1) continue;
       control::has_given_up_room(job) ? void(loss = {}) : look_for_loss(job, loss);
-      look_for_room(job, has_room && tried.error().code == Code::no_space, short_since);
+      look_for_room(job, met_full_disk, short_since);
       sleep_for(std::clamp<Seconds>(now() - began, kRetryAfter, 10 * kRetryAfter));
       // Its id stays bound. A client that sends the parts again acknowledges it, so only a holder's return
       // is left to look for.

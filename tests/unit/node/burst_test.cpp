@@ -466,6 +466,31 @@ TEST_P(LongBurst, JobsThatCompressGetInWithoutRoomForEachOnesSnapshots) {
   });
 }
 
+TEST_P(LongBurst, SecondCopiesThatWereLateAtTheCommitAreNotCountedTwice) {
+  make_systems("dam");
+  const auto as_if_none_had_come = [](pb::Job& job) {
+    if (job.has_provisional() && !control::has_ended(job.state()))
+      job.mutable_claim()->set_uncopied_size(job.claim().matrix_size());
+    return Status();
+  };
+  cluster.run([&] {
+    const auto keep_telling = [&] {
+      for (;; sleep_for(Seconds(1))) {
+        for (const System& system : systems)
+          std::ignore = cluster.once_at("a1", [&](Worker& w) {
+            return w.table().update(system.submission.job_id, as_if_none_had_come);
+          });
+      }
+    };
+    const auto solve = [&] {
+      send_all();
+      EXPECT_TRUE(world::eventually([&] { return all_are_done(); }));
+    };
+    race({keep_telling, solve}).value();
+  });
+  EXPECT_EQ(gave_way(), 0);
+}
+
 TEST_P(LongBurst, JobsThatAllGoDenseGetRoomToRunInTurnAndNoneIsSentTwice) {
   make_systems("random");
   const Index snapshots = probe_counts()["solve.saved_snapshot"];

@@ -5,6 +5,7 @@
 #include "control/etcd/keys.hpp"
 #include "node/saving/pinning.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/unit/node/load_case_at_work.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -729,12 +730,8 @@ TEST_F(Matrices, ACacheWithAnIdleLoadCaseIsEvicted) {
 TEST_F(Matrices, ACacheStaysOnFullDisksWhileALoadCaseIsAtWork) {
   cluster.run([&] {
     solve("job");
-    const auto ask = [](Worker& w) { return w.uploads().create("open", {160}, "job", {}, {}, {true}); };
-    cluster.at("a1", ask).value();
-    const auto keep_asking = [&] {
-      for (;; sleep_for(Seconds(8))) std::ignore = cluster.once_at("a1", ask);
-    };
-    race({keep_asking, [&] { fill_for_a_while({kWorkers.begin(), kWorkers.end()}); }}).value();
+    const auto at_work = keep_load_case_at_work(cluster, "open", {160}, "job");
+    fill_for_a_while({kWorkers.begin(), kWorkers.end()});
     EXPECT_EQ(parts().size(), kParts);
     EXPECT_EQ(solve("open", {}, "job").state(), pb::SOLVED);
   });

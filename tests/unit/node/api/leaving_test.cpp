@@ -4,6 +4,7 @@
 
 #include "farsolve/stripes.pb.h"
 #include "tests/unit/node/api/operated_cluster.hpp"
+#include "tests/unit/node/load_case_at_work.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -367,8 +368,7 @@ TEST_F(LeavingWithACachedMatrix, WaitsForRoomAndSaysSo) {
   run([&] {
     const std::string holder = cache_one_copy();
     // So that it is not evicted.
-    cluster.at("a1", [&](Worker& w) { return w.uploads().create("case", {160}, "job", {}, {}, {true}); })
-        .value();
+    const auto at_work = keep_load_case_at_work(cluster, "case", {160}, "job");
     fill_all_but(holder, 1);
     EXPECT_THAT(send("GET", "/v1/may-stop?nodes=" + holder).value("reason", ""),
                 HasSubstr("room for the last copy"));

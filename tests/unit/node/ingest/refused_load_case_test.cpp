@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "node/api/documents/stopping.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/unit/node/load_case_at_work.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -273,8 +274,7 @@ TEST_P(ACacheOfTwoCopies, HoldsItsLastHolderUpForALoadCaseJustWhileThereIsNoRoom
   cluster.run([&] {
     solve();
     const Shape shape = System("case", 160, 1, "dam").submission.shape;
-    cluster.at("a1", [&](Worker& w) { return w.uploads().create("case", shape, "owner", {}, {}, {true}); })
-        .value();
+    const auto at_work = keep_load_case_at_work(cluster, "case", shape, "owner");
     const std::vector<std::string> holders = parts().front().holders;
     replace_disk(holders.at(1));
     for (const char* name : workers) {
