@@ -70,6 +70,7 @@ Bytes FrameWriter::memory_of(const Frame& frame) {
 
 void FrameWriter::push(Frame frame) {
   queued_ += memory_of(frame);
+  shares_.add(frame.packet.due);
   queue_.push_back(std::move(frame));
 }
 
@@ -79,12 +80,8 @@ FrameWriter::Batch FrameWriter::next_batch() {
   trailer_.clear();
   slice_ = {};
   while (!queue_.empty() && slice_.empty() && std::ssize(staged_) < kStagingSize) {
+    if (!payload_sent_) begin_frame();
     const Packet& packet = queue_.front().packet;
-    if (!payload_sent_) {
-      stage(bytes_of(prefix_of(queue_.front())));
-      stage(packet.header);
-      payload_sent_ = 0;
-    }
     if (packet.payload.size() <= kLargestCopied) {
       stage(packet.payload.view());
       end_frame(staged_);
@@ -99,6 +96,15 @@ FrameWriter::Batch FrameWriter::next_batch() {
   return {staged_, slice_.view(), trailer_};
 }
 
+void FrameWriter::begin_frame() {
+  last_due_ = shares_.next();
+  const auto next = std::ranges::find(queue_, last_due_, [](const Frame& frame) { return frame.packet.due; });
+  std::rotate(queue_.begin(), next, next + 1);
+  stage(bytes_of(prefix_of(queue_.front())));
+  stage(queue_.front().packet.header);
+  payload_sent_ = 0;
+}
+
 void FrameWriter::stage(std::string_view bytes) {
   staged_ += bytes;
   checksum_ = checksum(bytes, checksum_);
@@ -107,6 +113,8 @@ void FrameWriter::stage(std::string_view bytes) {
 void FrameWriter::end_frame(std::string& out) {
   out += bytes_of(Trailer(std::exchange(checksum_, 0)));
   payload_sent_.reset();
+  shares_.remove(last_due_);
+  shares_.charge(last_due_, double(memory_of(queue_.front())));
   queued_ -= memory_of(queue_.front());
   queue_.pop_front();
 }

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "core/error.hpp"
+#include "core/runtime/due.hpp"
 #include "core/runtime/network.hpp"
 
 // Packets as a stream of bytes. A frame, little-endian:
@@ -33,6 +34,7 @@ struct Frame {
 
 Frame frame_of(Packet packet);
 
+// Each job's frames go in their order, and the jobs by their DueShares.
 class FrameWriter {
  public:
   using Batch = std::array<std::string_view, 3>;
@@ -42,16 +44,21 @@ class FrameWriter {
   void push(Frame frame);
   bool empty() const { return queue_.empty(); }
   Bytes queued() const { return queued_; }  // memory held
+  // Of the job whose turn is next, which may have to wait for the end of another's frame.
+  Due due() const { return empty() ? last_due_ : shares_.next(); }
   // The next bytes to write: many small frames, or a slice of a large one. They are valid until the next
   // call, or release_batch().
   Batch next_batch();
   void release_batch() { slice_ = {}; }
 
  private:
+  void begin_frame();
   void stage(std::string_view bytes);
   void end_frame(std::string& out);
 
   std::deque<Frame> queue_;
+  DueShares shares_{kMostBytesPassed};
+  Due last_due_ = kNotDue;
   Bytes queued_ = 0;
   std::optional<Bytes> payload_sent_;  // of the first frame, once it has begun
   std::uint64_t checksum_ = 0;

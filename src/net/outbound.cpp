@@ -172,7 +172,9 @@ void Outbound::push(Frame frame) {
   idle_since_ = Instant::max();
   asio::dispatch(context_, guarded([this, frame = std::move(frame)]() mutable {
                    leaving_ = frame.kind == FrameKind::goodbye;
+                   const Due before = writer_.due();
                    writer_.push(std::move(frame));
+                   if (awaits_turn_ && writer_.due() != before) return write();
                    // Writing on the next turn lets everything sent in this one share a system call.
                    if (connected_ && !std::exchange(writing_, true))
                      asio::post(context_, guarded([this] { write(); }));
@@ -197,7 +199,7 @@ void Outbound::write() {
   // The fragments of a small matrix are urgent by their size, and can overrun a slow link all the same.
   if (priority_ == Priority::urgent && (size_of(unwritten_) <= kLargestUnpaced || link_->is_fast()))
     return flow_->give_way(), write_some(size_of(unwritten_));
-  const pacing::Flow::Turn turn = flow_->ask(size_of(unwritten_), steady_now());
+  const pacing::Flow::Turn turn = flow_->ask(size_of(unwritten_), steady_now(), writer_.due());
   turn.granted > 0 ? write_some(turn.granted) : await_turn(turn.ask_again_after);
 }
 

@@ -108,9 +108,10 @@ void Reservations::fit_in(Reservation& reservation) const {
                          !is_large(reservation, workers_) && std::ranges::none_of(running_, is_own);
   // Teams overlap by chance, so a few workers always have more jobs than the others.
   double mean_company = 0;
-  for (const Index worker : reservation.workers)
+  const std::vector<Index> all_workers = reservation.all_workers();
+  for (const Index worker : all_workers)
     mean_company += double(loads_[worker].jobs_by_method[pb::LOW_RANK]);
-  mean_company /= double(reservation.workers.size());
+  mean_company /= double(all_workers.size());
   const auto is_full = [&](const Load& load) {
     if (reservation.is_slight())
       return load.slight_jobs >= kMostSlightJobsOnWorker + has_spare * kSparePlaces;
@@ -119,7 +120,7 @@ void Reservations::fit_in(Reservation& reservation) const {
     return load.jobs_by_method[reservation.method] >= places &&
            (!reservation.is_heavy() || mean_company > double(places - 1));
   };
-  const Bytes needed = reservation.memory + (reservation.is_heavy() ? kFixedWorkingMemory : 0);
+  const Bytes kept_free = reservation.is_heavy() ? kFixedWorkingMemory : 0;
   const bool factors_densely =
       reservation.method == pb::DENSE && !reservation.place->finds_factors() && !reservation.is_slight();
   const auto wait_for = [&](Seconds time, const auto& reason) {
@@ -127,13 +128,13 @@ void Reservations::fit_in(Reservation& reservation) const {
     reservation.starts = time;
     reservation.reason = reason();
   };
-  for (const Index worker : reservation.workers) {
+  for (const Index worker : all_workers) {
     const Load& load = loads_[worker];
     if (load.jobs == 0) continue;
     const Reservation &first = *load.first_to_end, &last = *load.last_to_end;
     busy = std::max(busy, load.busy);
     company = std::max(company, load.jobs);
-    if (load.memory + needed > workers_[worker].memory) {
+    if (load.memory + memory_on(worker, reservation) + kept_free > workers_[worker].memory) {
       reservation.lacks_memory = true;
       wait_for(first.ends, [&] {
         return fmt::format("Waiting for memory: it needs {:.2f} GB on each of {} workers.",
@@ -150,7 +151,7 @@ void Reservations::fit_in(Reservation& reservation) const {
       });
     }
   }
-  // Dense jobs take turns by their age, and a low-rank one gets an equal share.
+  // Dense jobs take turns by their age. A low-rank one is passed by those that are due sooner, and passes others.
   const double others_share = reservation.method == pb::DENSE ? kMuchLonger : double(company);
   reservation.ends +=
       reservation.starts + std::clamp(busy - reservation.starts, Seconds(0), others_share * reservation.busy);
@@ -171,8 +172,10 @@ Reservation Reservations::choose(std::vector<Reservation> candidates) const {
   const double least_timeout = large && candidates.front().method == pb::LOW_RANK ? 1 : kLeastTimeout;
   const auto extra = extra_backlogs_.find(candidates.front().place->user);
   const Seconds backlog = backlog_ + (extra == extra_backlogs_.end() ? Seconds(0) : extra->second);
+  // A reader that is spared still gives the job a place.
+  const bool frees_none = !holders_of(*candidates.front().place, candidates.front().method).empty();
   const Seconds deadline =
-      std::clamp(alone_ || large ? Seconds(0) : backlog, least_timeout * soonest, kMostTimeout * soonest);
+      std::clamp(alone_ || large || frees_none ? Seconds(0) : backlog, least_timeout * soonest, kMostTimeout * soonest);
   prefer(candidates, [&](const Reservation& reservation) { return end_of(reservation) <= deadline; });
   prefer(candidates, [](const Reservation& reservation) { return reservation.reason.empty(); });
   return *std::ranges::min_element(candidates, {}, [](const Reservation& reservation) {

@@ -17,6 +17,10 @@ using control::QueuePlace;
 constexpr Index kMostCounted = 32;
 // Of a raw matrix. A smaller one is solved in seconds.
 constexpr Bytes kHeavyFrom = 16 * kGiB;
+// A reader's working memory is at most this part of its worker's.
+constexpr Index kMemoryPerReader = 8;
+// The FP64 rung keeps 64 bits of each number, and the first rung 16.
+constexpr Index kFp64OverFirstRung = 4;
 
 bool is_stored_low_rank(const Reservation& reservation) {
   return reservation.method == pb::LOW_RANK && !reservation.place->outline.matrix().has_computed();
@@ -35,6 +39,12 @@ bool Reservation::is_heavy() const {
 }
 
 bool Reservation::is_minor() const { return is_stored_low_rank(*this) && !is_heavy(); }
+
+std::vector<Index> Reservation::all_workers() const {
+  std::vector<Index> all = workers;
+  all.insert(all.end(), readers.begin(), readers.end());
+  return all;
+}
 
 // A dense job has most of its arithmetic early.
 double Reservation::utilisation() const {
@@ -127,8 +137,29 @@ Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
                           .busy = cost.busy,
                           .idle = cost.total() - cost.busy,
                           .ends = cost.total()};
+  if (!reservation.is_slight()) {
+    const std::set<Index> own(reservation.workers.begin(), reservation.workers.end());
+    reservation.readers = holders_of(place, method);
+    std::erase_if(reservation.readers, [&](Index holder) { return own.contains(holder); });
+  }
   reservation.memory = memory_for(reservation, problem, std::max<Index>(1, threads / most_threads));
   return reservation;
+}
+
+// None if reading is too little work to count: a dense job reads seldom, and a raw matrix without a team
+// leaves each worker a few rows that need no decoding.
+std::vector<Index> Reservations::holders_of(const QueuePlace& place, pb::Method method) const {
+  const pb::Job& job = place.outline;
+  if (method != pb::LOW_RANK || job.matrix().has_computed()) return {};
+  if (!job.affinity().team().empty()) return numbers_of(job.affinity().team());
+  std::vector<Index> all(job.matrix().has_coding() ? workers_.size() : 0);
+  std::iota(all.begin(), all.end(), 0);
+  return all;
+}
+
+Bytes Reservations::memory_on(Index worker, const Reservation& reservation) const {
+  if (!std::ranges::binary_search(reservation.readers, worker)) return reservation.memory;
+  return std::min({reservation.memory, kFixedWorkingMemory / 2, workers_[worker].memory / kMemoryPerReader});
 }
 
 // What jobs keep only to save time is not reserved: see MemoryLedger.
@@ -136,14 +167,19 @@ Bytes Reservations::memory_for(const Reservation& reservation, const Problem& pr
                                Index equal_workers) const {
   Bytes memory =
       memory_of(problem, equal_workers) + low_rank::fine_memory_of(problem, reservation.team, hardware_);
+  Bytes all = std::numeric_limits<Bytes>::max();
+  for (const Index worker : reservation.workers) all = std::min(all, workers_[worker].memory);
+  const pb::Job& job = reservation.place->outline;
+  if (reservation.method == pb::LOW_RANK && !job.attempts().empty() && job.attempts(0).precision() == pb::FP64) {
+    const Bytes wider = kFixedWorkingMemory + kFp64OverFirstRung * (memory - kFixedWorkingMemory);
+    memory = std::max(memory, std::min(all, wider));
+  }
   // Its factors are there already.
   if (reservation.is_minor() && is_load_case(*reservation.place)) memory = kFixedWorkingMemory;
   // The rest is the worker's own, for which fit_in() leaves room once.
   if (reservation.is_heavy()) memory -= kFixedWorkingMemory / 2;
-  const Index times = reservation.place->outline.crowded_out();
+  const Index times = job.crowded_out();
   if (times == 0 || reservation.method != pb::LOW_RANK) return memory;
-  Bytes all = std::numeric_limits<Bytes>::max();
-  for (const Index worker : reservation.workers) all = std::min(all, workers_[worker].memory);
   return std::max(memory, times < kMostCrowdedOut ? std::min(all, memory << times) : all);
 }
 
@@ -213,14 +249,14 @@ void Reservations::count_loads() {
   loads_.assign(workers_.size(), {});
   for (const Reservation& reservation : running_) {
     for (const Index worker : reservation.ring_holders) ++loads_[worker].teams;
-    for (const Index worker : reservation.workers) {
+    for (const Index worker : reservation.all_workers()) {
       Load& load = loads_[worker];
       ++load.jobs, ++(reservation.is_slight()  ? load.slight_jobs
                       : reservation.is_minor() ? load.minor_jobs
                                                : load.jobs_by_method[reservation.method]);
       load.busy += reservation.busy;
       load.utilisation += reservation.utilisation();
-      load.memory += reservation.memory;
+      load.memory += memory_on(worker, reservation);
       if (!load.first_to_end || reservation.ends < load.first_to_end->ends) load.first_to_end = &reservation;
       if (!load.last_to_end || reservation.ends > load.last_to_end->ends) load.last_to_end = &reservation;
     }

@@ -27,9 +27,12 @@ struct Reservation {
   // has a small matrix, or brings only a few loads, and takes no heavy one's place.
   bool is_heavy() const;
   bool is_minor() const;
+  // It takes a place on each of these: its workers, and its readers.
+  std::vector<Index> all_workers() const;
 
   const control::QueuePlace* place;
   std::vector<Index> workers;  // none if no room would let it start
+  std::vector<Index> readers = {};  // the other holders of its matrix, which read it in every pass
   pb::Method method = pb::DENSE;
   Team team = {};
   std::vector<Index> ring_holders = {};  // of `workers`, if the method is low rank
@@ -88,6 +91,8 @@ class Reservations {
   Reservation on_its_allocation(const control::QueuePlace& place, pb::Method method) const;
   std::optional<Reservation> on_its_team(const control::QueuePlace& place) const;
   Bytes memory_for(const Reservation& reservation, const Problem& problem, Index equal_workers) const;
+  Bytes memory_on(Index worker, const Reservation& reservation) const;
+  std::vector<Index> holders_of(const control::QueuePlace& place, pb::Method method) const;
   std::optional<Reservation> where_it_lies(const control::QueuePlace& place) const;
   std::vector<Index> numbers_of(const google::protobuf::RepeatedPtrField<std::string>& names) const;
   std::vector<std::string> names_of(const std::vector<Index>& workers) const;

@@ -46,8 +46,10 @@ pb::Job outline_of(const pb::Job& job) {
   outline.set_matrix_of(job.matrix_of());
   if (job.attempts().empty() || (job.state() == pb::RUNNING && job.attempts().rbegin()->reused_factors()))
     *outline.mutable_affinity() = job.affinity();
-  else if (job.state() == pb::QUEUED)
+  else
     *outline.mutable_affinity()->mutable_team() = job.affinity().team();
+  if (!job.attempts().empty() && job.attempts().rbegin()->method() == pb::LOW_RANK)
+    outline.add_attempts()->set_precision(job.attempts().rbegin()->precision());
   outline.set_crowded_out(job.crowded_out());
   outline.mutable_matrix()->set_bucket(name_of_entries(job.matrix()));
   outline.mutable_matrix()->set_dtype(job.matrix().dtype());

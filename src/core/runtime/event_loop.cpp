@@ -38,11 +38,21 @@ std::mt19937_64 seeded_by_the_system() {
   return std::mt19937_64(seed);
 }
 
+// A task's end wakes its fiber, which may wake another.
+constexpr Index kTurnsToFollowUp = 3;
+
+void post_after(Index turns, asio::io_context& context, std::function<void()> callback) {
+  asio::post(context, [turns, &context, callback = std::move(callback)]() mutable {
+    turns > 1 ? post_after(turns - 1, context, std::move(callback)) : callback();
+  });
+}
+
 }  // namespace
 
 struct EventLoop::Task {
   Lane lane;
   TrafficClass traffic_class;
+  Due due;
   Callback work, done;
 };
 
@@ -66,7 +76,8 @@ struct EventLoop::State {
   LaneGate gate{cores, cores + kSpareIoThreads - kIoThreadsKept};
   std::map<TrafficClass, std::deque<Task>> held;  // by the gate
   bool will_ask_gate = false;
-  ComputeLane compute{cores}, step{cores};
+  ComputeLane compute{cores, [this](Callback go_on) { post_after(kTurnsToFollowUp, context, std::move(go_on)); }};
+  ComputeLane step{cores};
   std::optional<ComputeLane>
       yielding;  // in place of both, so that a solve never waits for such a task to end
   asio::thread_pool io{std::size_t(cores + kSpareIoThreads)};
@@ -116,7 +127,7 @@ Runtime::Timer EventLoop::after(Seconds delay, Callback callback) {
 void EventLoop::cancel(Timer timer) { const auto removed = state_->alarms.extract(timer); }
 
 void EventLoop::offload(Lane lane, Callback work, Callback done) {
-  Task task{lane, traffic_class(), std::move(work), std::move(done)};
+  Task task{lane, traffic_class(), due(), std::move(work), std::move(done)};
   if (!yields(task.traffic_class)) return start(std::move(task));
   state_->held[task.traffic_class].push_back(std::move(task));
   start_held_tasks();
@@ -125,6 +136,7 @@ void EventLoop::offload(Lane lane, Callback work, Callback done) {
 void EventLoop::start(Task task) {
   State* const state = state_.get();
   const Lane lane = task.lane;
+  const Due its_due = task.due;
   const bool task_yields = yields(task.traffic_class), is_kernel = lane == Lane::compute && !task_yields;
   state->computing += is_kernel;
   state->gate.note_start(task.traffic_class, now());
@@ -140,7 +152,7 @@ void EventLoop::start(Task task) {
     });
   };
   if (lane == Lane::io) return asio::post(state->io, std::move(run));
-  if (!task_yields) return (lane == Lane::compute ? state->compute : state->step).post(std::move(run));
+  if (!task_yields) return (lane == Lane::compute ? state->compute : state->step).post(std::move(run), its_due);
   if (!state->yielding) state->yielding.emplace(state->cores);
   state->yielding->post(std::move(run));
 }

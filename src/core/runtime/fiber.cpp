@@ -8,6 +8,7 @@
 #include <future>
 
 #include "core/runtime/coroutine.hpp"
+#include "core/runtime/due.hpp"
 
 namespace farsolve {
 namespace {
@@ -67,6 +68,7 @@ class Fiber : public Linked {
   Runtime& runtime;
   int shields = 0;
   TrafficClass traffic_class = TrafficClass::solve;
+  Due due = kNotDue;
 
  private:
   Fiber(Runtime& runtime, std::function<void()> body, std::function<void()> on_end)
@@ -141,6 +143,9 @@ InClass::InClass(TrafficClass traffic_class)
     : before_(std::exchange(Fiber::current().traffic_class, traffic_class)) {}
 InClass::~InClass() { Fiber::current().traffic_class = before_; }
 
+Due due() { return Fiber::running ? Fiber::running->due : kNotDue; }
+void adopt_due(Due due) { Fiber::current().due = due > kNotDue ? due : kNotDue; }  // it may be a peer's NaN
+
 bool in_fiber() { return Fiber::running != nullptr; }
 void throw_if_cancelled() { Fiber::current().throw_if_cancelled(); }
 Runtime& this_runtime() { return Fiber::current().runtime; }
@@ -152,6 +157,7 @@ struct Scope::State {
   Signal emptied = {};
   bool closing = false;
   TrafficClass traffic_class = TrafficClass::solve;
+  const Due due = farsolve::due();
 };
 
 Scope::Scope() : Scope(this_runtime()) { state_->traffic_class = traffic_class(); }
@@ -172,7 +178,7 @@ void Scope::spawn(std::function<void()> body) {
   Fiber& fiber = *Fiber::launch(state_->runtime, std::move(body), [state = state_.get()] {
     if (--state->size == 0) state->emptied.notify();
   });
-  fiber.traffic_class = state_->traffic_class;
+  fiber.traffic_class = state_->traffic_class, fiber.due = state_->due;
   state_->fibers.push_back(fiber);
   ++state_->size;
   if (state_->closing) fiber.cancel();

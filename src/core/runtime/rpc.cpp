@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "core/probe.hpp"
+#include "core/runtime/due.hpp"
 #include "core/validation.hpp"
 
 namespace farsolve {
@@ -156,6 +157,7 @@ struct Rpc::State {
 
   void send(const Address& to, Packet packet, Priority priority) {
     sent_to[to] += size_of(packet);
+    if (priority == Priority::bulk) packet.due = due();
     if (network) network->send(to, std::move(packet), priority);
   }
 

@@ -6,6 +6,7 @@
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/memory_ledger.hpp"
+#include "core/runtime/due.hpp"
 #include "core/runtime/restart.hpp"
 #include "job/group/link_check.hpp"
 #include "job/protocol/checks.hpp"
@@ -136,6 +137,7 @@ class Worker::State {
     serve<wire::Prepare, wire::Prepared>(
         [this](const auto& request, Buffer) { return With{prepare(request)}; });
     serve<wire::PrepareLowRank, wire::Done>([this](const wire::PrepareLowRank& plan, Buffer) {
+      adopt_due(plan.due());
       begin_session(plan, [&](std::shared_ptr<low_rank::Factors> factors, Timeline& timeline) {
         warm_.take();  // its pages were meant for dense tiles
         return std::make_unique<low_rank::Session>(services_, std::move(factors), plan, timeline);

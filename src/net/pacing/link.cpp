@@ -39,6 +39,14 @@ bool Link::has_room(Instant now) const {
   return in_flight_ < window() || now - moved_at_ > 2 * std::max(window_.target(), round_trip_);
 }
 
+Flow* Link::choose_first() {
+  if (line_.empty()) return nullptr;
+  const auto first = std::ranges::find(line_, shares_.next(), &Flow::due_);
+  if (first == line_.begin()) return nullptr;
+  line_.splice(line_.begin(), line_, first);
+  return line_.front();
+}
+
 Flow::Flow(std::shared_ptr<Link> link, Connection connection)
     : link_(std::move(link)), connection_(std::move(connection)) {
   const std::lock_guard lock(link_->mutex_);
@@ -54,13 +62,13 @@ Flow::~Flow() {
   --link_->flows_;
 }
 
-Flow::Turn Flow::ask(Bytes wanted, Instant now) {
+Flow::Turn Flow::ask(Bytes wanted, Instant now, Due due) {
   Link& link = *link_;
   const std::lock_guard lock(link.mutex_);
   require(wanted > 0 && written_ == granted_, "a flow writes one grant at a time");
   link.poll(now);
   if (is_stalled()) return {.ask_again_after = kStalledPollEvery};
-  if (!place_) place_ = link.line_.insert(link.line_.end(), this);
+  if (!place_ || due != due_) join_line(due);
   if (link.line_.front() != this) return {.ask_again_after = kUntilWoken};
   // On a virtual machine, a timer's ring costs as much as to send many kilobytes.
   const Seconds between_grants = link.round_trip_ / kGrantsPerWindow;
@@ -73,6 +81,7 @@ Flow::Turn Flow::ask(Bytes wanted, Instant now) {
   grants_.push_back({granted_ + size, size, now, link.in_flight_ + size});
   granted_ += size, link.in_flight_ += size;
   link.moved_at_ = now;
+  link.shares_.charge(due_, double(size));
   leave_line();
   return {.granted = size};
 }
@@ -129,12 +138,22 @@ void Flow::write_off_before(Instant moment) {
   if (is_stalled()) leave_line();
 }
 
+void Flow::join_line(Due due) {
+  leave_line();
+  place_ = link_->line_.insert(link_->line_.end(), this);
+  link_->shares_.add(due_ = due);
+  if (Flow* const first = link_->choose_first(); first && first != this) first->connection_.wake();
+}
+
 void Flow::leave_line() {
   if (!place_) return;
   std::list<Flow*>& line = link_->line_;
   const bool was_first = line.front() == this;
   line.erase(*std::exchange(place_, {}));
-  if (was_first && !line.empty()) line.front()->connection_.wake();
+  link_->shares_.remove(due_);
+  if (!was_first || line.empty()) return;
+  link_->choose_first();
+  line.front()->connection_.wake();
 }
 
 std::shared_ptr<Link> Links::to(const std::string& site) {

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <string>
 
+#include "core/runtime/due.hpp"
 #include "net/pacing/window.hpp"
 
 // TCP bounds what each connection has in flight, but never below a few packets. Hundreds of connections
@@ -20,7 +21,8 @@ class Flow;
 // The way from this process to one site. Its flows may belong to different threads.
 //
 // Bytes are granted only while fewer than the window are in flight, or to probe a link that is silent. A peer
-// that is paused or dead holds up only its own flow.
+// that is paused or dead holds up only its own flow. The flows of one job take turns, and the jobs go by their
+// DueShares.
 class Link {
  public:
   // Its window is kept small while `is_held_back`, which any flow's thread may ask.
@@ -37,12 +39,15 @@ class Link {
     return is_held_back_ && is_held_back_() ? window_.size_held_back() : window_.size();
   }
   bool has_room(Instant now) const;
+  // Returns the flow that it has moved to the head of the line, if any.
+  Flow* choose_first();
 
   const std::function<bool()> is_held_back_;
   std::mutex mutex_;
   Window window_;
   Index flows_ = 0;
   std::list<Flow*> line_;     // those that wait, none of them stalled. Only the first polls
+  DueShares shares_{kMostBytesPassed};
   std::list<Flow*> sending_;  // those with grants that are not acknowledged
   Bytes in_flight_ = 0;       // the sum of those grants, but for the overtaken ones
   Instant polled_at_;
@@ -73,7 +78,7 @@ class Flow {
   ~Flow();
 
   // Write all that is granted, and then call wrote().
-  Turn ask(Bytes wanted, Instant now);
+  Turn ask(Bytes wanted, Instant now, Due due = kNotDue);
   void wrote();
   // See Window::note_sent().
   void note_sent(Bytes sent, Bytes again);
@@ -97,6 +102,7 @@ class Flow {
   void poll(Instant now);
   void write_off_before(Instant moment);
   bool is_stalled() const { return !grants_.empty() && grants_.front().counted == 0; }
+  void join_line(Due due);
   void leave_line();
 
   const std::shared_ptr<Link> link_;
@@ -104,6 +110,7 @@ class Flow {
   std::deque<Grant> grants_;
   Bytes granted_ = 0, written_ = 0;
   std::optional<std::list<Flow*>::iterator> place_;  // in the line
+  Due due_ = kNotDue;  // while it is there
 };
 
 // A process's links, by site. Any number of threads may use it.

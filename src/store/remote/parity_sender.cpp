@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "core/api/parts.hpp"
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/traffic_class.hpp"
 #include "core/validation.hpp"
+#include "store/coding/pairs.hpp"
 #include "store/remote/local_store_service.hpp"
 
 namespace farsolve::store {
@@ -30,6 +32,13 @@ struct Order {
 };
 using Orders = std::vector<Order>;
 
+// A matrix that has its two copies is saved, and no running job waits for its parity.
+TrafficClass class_of_parity(const std::vector<BlockId>& blocks, const Inventory& inventory) {
+  Bytes size = 0;
+  for (const BlockId& id : blocks) size += has_pairs(id.bucket) ? inventory.block_health.at(id).block_size() : 0;
+  return size > kMaxPartBytes ? std::max(TrafficClass::upload, traffic_class()) : traffic_class();
+}
+
 }  // namespace
 
 ParitySender::ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store, std::function<void()> send_copies)
@@ -39,6 +48,7 @@ ParitySender::ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store, std:
 }
 
 void ParitySender::order(const std::vector<BlockId>& blocks, const Inventory& inventory, Bytes& wan_bytes) {
+  const InClass in_class(class_of_parity(blocks, inventory));
   std::map<std::string, Orders> by_holder;
   for (const BlockId& id : blocks) {
     const BlockHealth& health = inventory.block_health.at(id);

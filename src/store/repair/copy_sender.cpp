@@ -50,7 +50,7 @@ void CopySender::owe(const BlockId& id) {
 void CopySender::send_ahead() {
   if (owed_.empty()) return;
   probe("store.parity_waited_for_copies");
-  const bool hurries = !yields(traffic_class());
+  const bool hurries = traffic_class() != TrafficClass::upkeep;
   waiting_to_pass_ += hurries, ++news_;
   const std::shared_ptr<void> until_it_returns(nullptr, [&](void*) { waiting_to_pass_ -= hurries; });
   changed_.notify();

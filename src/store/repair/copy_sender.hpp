@@ -30,7 +30,7 @@ class CopySender {
   void owe(const BlockId& id);
   bool owes_any() const { return !owed_.empty() || !put_off_.empty(); }
   // Waits until those that it owes now are sent or put off, for two minutes at most. Unless the caller's
-  // class yields, they go in the solves' class meanwhile.
+  // class is upkeep, they go in the solves' class meanwhile.
   void send_ahead();
 
   enum class Haste {

@@ -527,6 +527,25 @@ TEST_F(Peak, AJobThatIsCrowdedOutComesBackFirstAndInTheEndAlone) {
   EXPECT_EQ(start_next(), "none");
 }
 
+TEST_F(Peak, AJobTakesAPlaceOnTheHoldersOfItsMatrixWhicheverWorkersFactorIt) {
+  for (const Index team : {0, 200}) {
+    queue.clear();
+    for (int i = 0; i < 12; ++i) add_coded(std::to_string(i), 12'000, pb::FLOAT64, team);
+    EXPECT_EQ(start_all(), 4) << team;  // three places, and one for a user who has nothing running
+  }
+}
+
+TEST_F(Peak, TheFp64RungReservesItsOwnRoom) {
+  const auto company_of = [&](pb::Precision precision) {
+    queue.clear(), random.seed();
+    for (int i = 0; i < 8; ++i) add_coded(std::to_string(i), 105'000, pb::COMPLEX128, 162);
+    EXPECT_EQ(start_next(), "0");
+    job("0").add_attempts()->set_precision(precision);
+    return start_all();
+  };
+  EXPECT_LT(company_of(pb::FP64), company_of(pb::FP32));
+}
+
 TEST_F(FullSize, ASweepFillsTheClusterAndLeavesALightUserAPlace) {
   for (int i = 0; i < 100; ++i) {
     pb::StoredMatrix& matrix = *add(std::to_string(i), 105'000, "sweeper").outline.mutable_matrix();

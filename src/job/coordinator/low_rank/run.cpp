@@ -6,6 +6,7 @@
 #include "job/coordinator/low_rank/model_survey.hpp"
 #include "job/protocol/endings.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
+#include "scheduler/due_time.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::job::low_rank {
@@ -227,6 +228,7 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
   wire::PrepareLowRank common;
   common.set_epoch(job_journal_.epoch());
   common.set_job_id(job.id());
+  common.set_due(scheduler::due_of(job));
   *common.mutable_attempt() = job_journal_.attempt();
   common.mutable_attempt()->clear_growth_curve();
   common.mutable_attempt()->clear_ranks();

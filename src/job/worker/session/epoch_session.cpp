@@ -38,6 +38,7 @@ void EpochSession::end_requests() {
 }
 
 void EpochSession::run(const std::function<void()>& handler) {
+  adopt_due(due_);  // for the reply too
   ++handlers_;
   const std::shared_ptr<void> leave(nullptr, [this](void*) {
     --handlers_;

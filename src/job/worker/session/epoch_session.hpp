@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/runtime/due.hpp"
 #include "core/runtime/log.hpp"
 #include "job/passes/input_reader.hpp"
 #include "job/protocol/guests.hpp"
@@ -61,6 +62,7 @@ class EpochSession {
   bool is_unreachable(WorkerId peer, Trouble& trouble);
 
   HeldFactors& factors_;
+  const Due due_ = due();  // of the fiber that took its plan
   const Rpc::Registration connections_ = services_.rpc.keep_connections();
   const std::shared_ptr<void> right_of_way_ = is_guest(epoch()) ? nullptr : services_.store.make_way();
   InputReader input_;

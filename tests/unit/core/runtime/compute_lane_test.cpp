@@ -6,6 +6,9 @@
 #include <atomic>
 #include <future>
 
+#include "core/runtime/event_loop.hpp"
+#include "core/runtime/fiber.hpp"
+
 namespace farsolve {
 namespace {
 
@@ -34,6 +37,34 @@ TEST(ComputeLane, ATaskThatEndsItsTurnLetsTheOthersRunOneAtATime) {
   ended.get_future().wait();
   EXPECT_EQ(std::ssize(order), kTasks);
   EXPECT_TRUE(std::is_sorted(order.begin(), order.end()));
+}
+
+// Each task of the first job is posted only once the last has ended. The other job's all wait from the start.
+TEST(ComputeLane, AChainOfTasksPassesALaterJobsWaitingOnes) {
+  constexpr Index kTasks = 20;
+  Index chained = 0;
+  std::atomic<Index> others_done = 0;
+  EventLoop loop(1);
+  block_on(loop, [&] {
+    std::promise<void> all_wait;
+    Scope scope;
+    scope.spawn([&] {
+      adopt_due(2);
+      Scope tasks;
+      // It costs the later job as much as it can owe.
+      tasks.spawn([&] { offload(Lane::compute, [&] { all_wait.get_future().wait(), std::this_thread::sleep_for(Seconds(1)); }); });
+      for (Index task = 0; task < kTasks; ++task) tasks.spawn([&] { offload(Lane::compute, [&] { ++others_done; }); });
+      tasks.spawn([&] {
+        adopt_due(1);
+        this_runtime().post([&] { all_wait.set_value(); });
+        for (Index task = 0; task < kTasks; ++task) offload(Lane::compute, [&] { chained += others_done == 0; });
+      });
+      tasks.join();
+    });
+    scope.join();
+  });
+  EXPECT_EQ(chained, kTasks);
+  EXPECT_EQ(others_done, kTasks);
 }
 
 }  // namespace
