@@ -109,8 +109,7 @@ void Reservations::fit_in(Reservation& reservation) const {
   // Teams overlap by chance, so a few workers always have more jobs than the others.
   double mean_company = 0;
   const std::vector<Index> all_workers = reservation.all_workers();
-  for (const Index worker : all_workers)
-    mean_company += double(loads_[worker].jobs_by_method[pb::LOW_RANK]);
+  for (const Index worker : all_workers) mean_company += double(loads_[worker].jobs_by_method[pb::LOW_RANK]);
   mean_company /= double(all_workers.size());
   const auto is_full = [&](const Load& load) {
     if (reservation.is_slight())
@@ -151,7 +150,8 @@ void Reservations::fit_in(Reservation& reservation) const {
       });
     }
   }
-  // Dense jobs take turns by their age. A low-rank one is passed by those that are due sooner, and passes others.
+  // Dense jobs take turns by their age. A low-rank one is passed by those that are due sooner, and passes
+  // others.
   const double others_share = reservation.method == pb::DENSE ? kMuchLonger : double(company);
   reservation.ends +=
       reservation.starts + std::clamp(busy - reservation.starts, Seconds(0), others_share * reservation.busy);
@@ -174,8 +174,8 @@ Reservation Reservations::choose(std::vector<Reservation> candidates) const {
   const Seconds backlog = backlog_ + (extra == extra_backlogs_.end() ? Seconds(0) : extra->second);
   // A reader that is spared still gives the job a place.
   const bool frees_none = !holders_of(*candidates.front().place, candidates.front().method).empty();
-  const Seconds deadline =
-      std::clamp(alone_ || large || frees_none ? Seconds(0) : backlog, least_timeout * soonest, kMostTimeout * soonest);
+  const Seconds deadline = std::clamp(alone_ || large || frees_none ? Seconds(0) : backlog,
+                                      least_timeout * soonest, kMostTimeout * soonest);
   prefer(candidates, [&](const Reservation& reservation) { return end_of(reservation) <= deadline; });
   prefer(candidates, [](const Reservation& reservation) { return reservation.reason.empty(); });
   return *std::ranges::min_element(candidates, {}, [](const Reservation& reservation) {

@@ -170,7 +170,8 @@ Bytes Reservations::memory_for(const Reservation& reservation, const Problem& pr
   Bytes all = std::numeric_limits<Bytes>::max();
   for (const Index worker : reservation.workers) all = std::min(all, workers_[worker].memory);
   const pb::Job& job = reservation.place->outline;
-  if (reservation.method == pb::LOW_RANK && !job.attempts().empty() && job.attempts(0).precision() == pb::FP64) {
+  if (reservation.method == pb::LOW_RANK && !job.attempts().empty() &&
+      job.attempts(0).precision() == pb::FP64) {
     const Bytes wider = kFixedWorkingMemory + kFp64OverFirstRung * (memory - kFixedWorkingMemory);
     memory = std::max(memory, std::min(all, wider));
   }

@@ -31,7 +31,7 @@ struct Reservation {
   std::vector<Index> all_workers() const;
 
   const control::QueuePlace* place;
-  std::vector<Index> workers;  // none if no room would let it start
+  std::vector<Index> workers;       // none if no room would let it start
   std::vector<Index> readers = {};  // the other holders of its matrix, which read it in every pass
   pb::Method method = pb::DENSE;
   Team team = {};

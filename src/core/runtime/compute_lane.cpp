@@ -16,7 +16,11 @@ thread_local Due due_of_turn = kNotDue;
 
 }  // namespace
 
-ComputeLane::ComputeLane(Index turns, AfterFollowUps after_follow_ups) : after_follow_ups_(std::move(after_follow_ups)), shares_(kMostPassed.count()), free_turns_(turns), idle_threads_(turns) {
+ComputeLane::ComputeLane(Index turns, AfterFollowUps after_follow_ups)
+    : after_follow_ups_(std::move(after_follow_ups)),
+      shares_(kMostPassed.count()),
+      free_turns_(turns),
+      idle_threads_(turns) {
   while (std::ssize(threads_) < turns) threads_.emplace_back([this] { serve(); });
 }
 

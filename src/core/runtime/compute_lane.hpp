@@ -45,7 +45,7 @@ class ComputeLane {
   DueShares shares_;
   Index free_turns_;
   Index kept_turns_ = 0;  // of those
-  Index idle_threads_;  // at least as many as there are free turns
+  Index idle_threads_;    // at least as many as there are free turns
   bool is_ending_ = false;
   std::vector<std::thread> threads_;
 };

@@ -40,7 +40,8 @@ void DueShares::charge(Due due, double cost) {
   const Account* const first = first_waiting();
   virtual_time_ = first ? std::min(own.starts, first->starts) : own.starts;
   own.starts = std::min(own.starts + cost / weight_of(due), virtual_time_ + most_passed_);
-  std::erase_if(accounts_, [this](const Account& one) { return one.waiting == 0 && one.starts <= virtual_time_; });
+  std::erase_if(accounts_,
+                [this](const Account& one) { return one.waiting == 0 && one.starts <= virtual_time_; });
 }
 
 bool DueShares::would_pass(Due due) const {

@@ -76,7 +76,8 @@ struct EventLoop::State {
   LaneGate gate{cores, cores + kSpareIoThreads - kIoThreadsKept};
   std::map<TrafficClass, std::deque<Task>> held;  // by the gate
   bool will_ask_gate = false;
-  ComputeLane compute{cores, [this](Callback go_on) { post_after(kTurnsToFollowUp, context, std::move(go_on)); }};
+  ComputeLane compute{cores,
+                      [this](Callback go_on) { post_after(kTurnsToFollowUp, context, std::move(go_on)); }};
   ComputeLane step{cores};
   std::optional<ComputeLane>
       yielding;  // in place of both, so that a solve never waits for such a task to end
@@ -152,7 +153,8 @@ void EventLoop::start(Task task) {
     });
   };
   if (lane == Lane::io) return asio::post(state->io, std::move(run));
-  if (!task_yields) return (lane == Lane::compute ? state->compute : state->step).post(std::move(run), its_due);
+  if (!task_yields)
+    return (lane == Lane::compute ? state->compute : state->step).post(std::move(run), its_due);
   if (!state->yielding) state->yielding.emplace(state->cores);
   state->yielding->post(std::move(run));
 }

@@ -5,8 +5,8 @@
 
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
-#include "core/runtime/memory_ledger.hpp"
 #include "core/runtime/due.hpp"
+#include "core/runtime/memory_ledger.hpp"
 #include "core/runtime/restart.hpp"
 #include "job/group/link_check.hpp"
 #include "job/protocol/checks.hpp"

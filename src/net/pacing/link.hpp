@@ -21,8 +21,8 @@ class Flow;
 // The way from this process to one site. Its flows may belong to different threads.
 //
 // Bytes are granted only while fewer than the window are in flight, or to probe a link that is silent. A peer
-// that is paused or dead holds up only its own flow. The flows of one job take turns, and the jobs go by their
-// DueShares.
+// that is paused or dead holds up only its own flow. The flows of one job take turns, and the jobs go by
+// their DueShares.
 class Link {
  public:
   // Its window is kept small while `is_held_back`, which any flow's thread may ask.
@@ -46,7 +46,7 @@ class Link {
   std::mutex mutex_;
   Window window_;
   Index flows_ = 0;
-  std::list<Flow*> line_;     // those that wait, none of them stalled. Only the first polls
+  std::list<Flow*> line_;  // those that wait, none of them stalled. Only the first polls
   DueShares shares_{kMostBytesPassed};
   std::list<Flow*> sending_;  // those with grants that are not acknowledged
   Bytes in_flight_ = 0;       // the sum of those grants, but for the overtaken ones
@@ -110,7 +110,7 @@ class Flow {
   std::deque<Grant> grants_;
   Bytes granted_ = 0, written_ = 0;
   std::optional<std::list<Flow*>::iterator> place_;  // in the line
-  Due due_ = kNotDue;  // while it is there
+  Due due_ = kNotDue;                                // while it is there
 };
 
 // A process's links, by site. Any number of threads may use it.

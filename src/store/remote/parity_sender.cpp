@@ -35,7 +35,8 @@ using Orders = std::vector<Order>;
 // A matrix that has its two copies is saved, and no running job waits for its parity.
 TrafficClass class_of_parity(const std::vector<BlockId>& blocks, const Inventory& inventory) {
   Bytes size = 0;
-  for (const BlockId& id : blocks) size += has_pairs(id.bucket) ? inventory.block_health.at(id).block_size() : 0;
+  for (const BlockId& id : blocks)
+    size += has_pairs(id.bucket) ? inventory.block_health.at(id).block_size() : 0;
   return size > kMaxPartBytes ? std::max(TrafficClass::upload, traffic_class()) : traffic_class();
 }
 

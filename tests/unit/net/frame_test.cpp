@@ -40,6 +40,27 @@ Frame packet_of(Bytes header_size, Bytes payload_size) {
 
 const Frame kHello{FrameKind::hello, {"host:1"}};
 
+TEST(Frames, OfAnEarlierJobPassThoseThatHaveNotBegun) {
+  FrameWriter writer;
+  const auto push = [&](const std::string& name, Due due) {
+    writer.push(
+        {FrameKind::packet, {.header = name, .payload = packet_of(0, kMiB).packet.payload, .due = due}});
+  };
+  std::string bytes, order;
+  const auto write = [&] {
+    for (const std::string_view piece : writer.next_batch()) bytes += piece;
+  };
+  writer.push(kHello);
+  for (const char* name : {"x", "y", "z"}) push(name, 2);
+  write();
+  for (const char* name : {"a", "b", "c"}) push(name, 1);
+  while (!writer.empty()) write();
+  std::vector<Frame> received;
+  decode(bytes, 1 << 30, received).value();
+  for (const Frame& frame : received) order += frame.packet.header;
+  EXPECT_EQ(order, "host:1xabcyz");
+}
+
 TEST(Frames, SurviveAnySizesAndAnyWayOfCuttingTheStream) {
   std::vector<Frame> sent{kHello};
   for (const Bytes header : {0, 1, 300'000}) {

@@ -52,12 +52,17 @@ TEST(ComputeLane, AChainOfTasksPassesALaterJobsWaitingOnes) {
       adopt_due(2);
       Scope tasks;
       // It costs the later job as much as it can owe.
-      tasks.spawn([&] { offload(Lane::compute, [&] { all_wait.get_future().wait(), std::this_thread::sleep_for(Seconds(1)); }); });
-      for (Index task = 0; task < kTasks; ++task) tasks.spawn([&] { offload(Lane::compute, [&] { ++others_done; }); });
+      tasks.spawn([&] {
+        offload(Lane::compute,
+                [&] { all_wait.get_future().wait(), std::this_thread::sleep_for(Seconds(1)); });
+      });
+      for (Index task = 0; task < kTasks; ++task)
+        tasks.spawn([&] { offload(Lane::compute, [&] { ++others_done; }); });
       tasks.spawn([&] {
         adopt_due(1);
         this_runtime().post([&] { all_wait.set_value(); });
-        for (Index task = 0; task < kTasks; ++task) offload(Lane::compute, [&] { chained += others_done == 0; });
+        for (Index task = 0; task < kTasks; ++task)
+          offload(Lane::compute, [&] { chained += others_done == 0; });
       });
       tasks.join();
     });

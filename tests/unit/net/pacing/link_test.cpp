@@ -19,6 +19,7 @@ struct Peer {
   Bytes total = 1000 * kGiB, sent = 0, acknowledged = 0;
   std::deque<Bytes> unsent;
   bool silent = false;  // what it is sent stays in the socket
+  Due due = kNotDue;
   Instant ask_at;
   Flow flow;
 };
@@ -98,7 +99,7 @@ class Bottleneck {
 
   void send(Peer& peer) {
     while (peer.ask_at <= now_ && peer.sent < peer.total) {
-      const Flow::Turn turn = peer.flow.ask(std::min(peer.total - peer.sent, 512 * kKiB), now_);
+      const Flow::Turn turn = peer.flow.ask(std::min(peer.total - peer.sent, 512 * kKiB), now_, peer.due);
       peer.sent += turn.granted;
       if (turn.granted > 0) peer.unsent.push_back(turn.granted);
       peer.flow.wrote();
@@ -124,6 +125,15 @@ TEST(Pacing, ASiteOfTheFullSizeFillsItsLinkAndKeepsTheQueueShort) {
     EXPECT_LT(steady.longest_wait.count(), 0.6) << mbit;
     EXPECT_GT(steady.use, 0.99) << mbit;
   }
+}
+
+TEST(Pacing, AnEarlierJobsOneConnectionGetsMostOfALinkBesideALaterJobsMany) {
+  Bottleneck link(1000, Seconds(0.03));
+  Process& process = link.add(64);
+  for (Peer& peer : process.peers) peer.due = 2;
+  process.peers.back().due = 1;
+  EXPECT_GT(link.run(10).use, 0.9);
+  EXPECT_NEAR(double(process.peers.back().acknowledged) / double(process.acknowledged()), 0.8, 0.05);
 }
 
 TEST(Pacing, OneConnectionFillsAnyLink) {

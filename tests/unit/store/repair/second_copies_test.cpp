@@ -71,5 +71,30 @@ TEST(SecondCopies, GoBeforeAnotherMatrixsParity) {
   });
 }
 
+TEST(SecondCopies, OnceMadeLeaveAMatrixsParityToYieldToSolves) {
+  in_a_cluster([](Cluster& cluster) {
+    std::map<std::string, std::set<int>> classes;  // by bucket, as the envelopes have them
+    cluster.world.links().set_filter([&](const Address&, const Address&, Packet& packet) {
+      if (const auto order = world::request_in<pb::StoreSendParity>(packet))
+        classes[order->blocks(0).id().bucket()].insert(packet.header[0] >> 4);
+      return true;
+    });
+    for (const auto& [bucket, size] :
+         {std::pair{"matrix.large", 9 * kMiB}, {"matrix.small", kMiB}, {"result.large", 9 * kMiB}}) {
+      std::vector<Digest> digests;
+      for (Index index = 0; index < 2; ++index) {
+        const Block block = cluster.block(bucket, index, size);
+        put_one_copy(cluster, block), digests.push_back(block.id.digest);
+      }
+      cluster.on("w0003", [&, name = bucket](Store& store) { return store.protect(name, digests); }).value();
+    }
+    cluster.world.links().set_filter({});
+    constexpr int kSolve = 0, kUpload = 2;
+    EXPECT_EQ(classes,
+              (decltype(classes){
+                  {"matrix.large", {kUpload}}, {"matrix.small", {kSolve}}, {"result.large", {kSolve}}}));
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::store
