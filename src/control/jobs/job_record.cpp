@@ -81,6 +81,10 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   summary.set_paused(is_paused(*job));
   *summary.mutable_claim() = listed_claim(*job);
   if (job->state() != pb::UPLOADING) *summary.mutable_outline() = outline_of(*job);
+  for (const pb::Upload& upload : job->uploads()) {
+    if (job->state() == pb::UPLOADING && summary.claim().matrix_size() > 0 && !upload.team().empty())
+      *summary.mutable_outline()->mutable_affinity()->mutable_team() = upload.team();
+  }
   const Folder& folder = job->state() == pb::UPLOADING ? kUploads : kQueue;
   return Transaction::Put{folder.key(job->id()), encode(summary)};
 }

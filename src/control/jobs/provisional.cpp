@@ -108,6 +108,7 @@ void unbind(pb::Job& job) {
   if (job.matrix().has_coding() && job.matrix_of().empty() && !job.uploads().empty()) {
     pb::Coding& cut = *upload.mutable_uploads(0)->mutable_coding() = job.matrix().coding();
     cut.clear_sum(), cut.clear_stored_bytes(), cut.clear_sent_bytes();
+    *upload.mutable_uploads(0)->mutable_team() = job.affinity().team();
   }
   upload.set_parts_requested_at_s(job.parts_requested_at_s());
   upload.set_epoch(job.epoch());

@@ -73,6 +73,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
           "a job's input lies in the upload that its commit seals");
   sealed.clear_workers();
   sealed.clear_homes();
+  sealed.clear_team();
   sealed.clear_coding();
   sealed.set_used_at_s(submission.arrived_at_s);
   job.set_state(pb::QUEUED);

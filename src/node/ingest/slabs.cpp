@@ -5,6 +5,7 @@
 
 #include "control/jobs/matrix_use.hpp"
 #include "control/jobs/provisional.hpp"
+#include "control/jobs/teams.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
@@ -62,13 +63,19 @@ bool is_saved_in_another_form(store::Store& store, const store::BlockId& slab) {
   return !others.empty() && has_one(store.glimpse(slab.bucket).holdings);
 }
 
-std::vector<Index> homes_of_strips(const Directory& directory, const std::string& bucket,
-                                   const codec::Cut& cut, const Settings& settings) {
-  const Bytes raw_size = cut.n() * cut.n() * entry_bytes(cut.dtype());
+TeamMatrix strips_of(const std::string& bucket, const codec::Cut& cut) {
+  return in_strips(bucket, cut.strips(), cut.n() * cut.n() * entry_bytes(cut.dtype()));
+}
+
+std::vector<Index> homes_of_strips(const Directory& directory, const std::string& bucket, const pb::Job& job,
+                                   const pb::Upload& upload, const codec::Cut& cut,
+                                   const Settings& settings) {
+  TeamMatrix matrix = strips_of(bucket, cut);
+  const auto& team = job.state() == pb::UPLOADING ? upload.team() : job.affinity().team();
+  matrix.team.assign(team.begin(), team.end());
   std::vector<Index> rows;
   for (Index strip = 0; strip < cut.strips(); ++strip) rows.push_back(std::ssize(cut.rows().cluster(strip)));
-  return even_homes(deal_to_team(directory.workers(), in_strips(bucket, cut.strips(), raw_size), settings),
-                    rows);
+  return even_homes(deal_to_team(directory.workers(), matrix, settings), rows);
 }
 
 // Giving room back takes a call to every worker and a write of the job. So it is done after a few slabs, and
@@ -115,9 +122,14 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
       store_part(to, {.job_id = of.job_id, .index = index, .digest = digest, .bytes = bytes}, "cut", {});
     }
     if (!to.listed.has_coding()) {
+      const std::map<std::string, Index> others = control::count_teams(table_.etcd());
+      const std::vector<std::string> team =
+          emptiest_team(members_.workers(), strips_of(to.bucket("matrix"), *learned->cut), others, settings_);
       const auto name_first = [&](pb::Upload& upload) {
         if (may_have_gone_back(upload)) throw Failure(begun_again(of.job_id));
-        if (!upload.has_coding()) *upload.mutable_coding() = learned->coding;
+        if (upload.has_coding()) return;
+        *upload.mutable_coding() = learned->coding;
+        upload.mutable_team()->Assign(team.begin(), team.end());
       };
       const std::uint64_t number = to.upload.number;
       to = {update_if_open(of.job_id, number, [&](pb::Job& job) { change_upload(job, number, name_first); }),
@@ -131,7 +143,7 @@ Result<CutPlan> Uploads::put_cut(const RunOfJob& of, const Digest& digest, const
     const auto in_force = to.listed.coding().cut_sha256() == digest ? learned->cut : cut_in(to);
     surveys_.strips().watch(store_, to.bucket("matrix"), in_force);
     CutPlan plan{to.listed.coding().cut_sha256(), takers(members_),
-                 homes_of_strips(members_, to.bucket("matrix"), *in_force, settings_)};
+                 homes_of_strips(members_, to.bucket("matrix"), to.job, to.listed, *in_force, settings_)};
     if (has_one_copy(to.job, to.listed))
       plan.room_of_sites = room_of_sites(plan.homes, plan.endpoints, parts);
     for (auto& [site, room] : plan.room_of_sites) room = room * to.listed.coding().strips() / parts.count();
@@ -298,10 +310,10 @@ Status Uploads::put_slab(Part slab, const Digest& cut_sha256, const Digest& sum,
 
     const std::vector<Member> workers = takers(members_);
     const auto chosen = std::ranges::find(workers, slab.home, &Member::name);
-    const Member& home =
-        chosen != workers.end()
-            ? *chosen
-            : workers[homes_of_strips(members_, bucket, *cut, settings_)[cut->strip_of(slab.index)]];
+    const Member& home = chosen != workers.end()
+                             ? *chosen
+                             : workers[homes_of_strips(members_, bucket, to.job, upload, *cut,
+                                                       settings_)[cut->strip_of(slab.index)]];
     const Bytes matrix_size = upload.n() * to.upload.parts.row_size();
     greeter_.note_part(workers, members_.self().name, matrix_size);
 

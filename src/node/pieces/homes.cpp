@@ -69,6 +69,23 @@ std::vector<Index> round_the_sites(const std::vector<Member>& workers, const std
   return homes;
 }
 
+// Those that are down count too, or every fault would deal all parts anew.
+Index size_among(const std::vector<Member>& workers, const TeamMatrix& matrix, const Settings& settings) {
+  const auto takes = [](const Member& worker) { return worker.live && !worker.draining; };
+  std::vector<Member> candidates = sparing_voters(workers);
+  require(std::ranges::any_of(candidates, takes), "some worker takes parts");
+  const Member first = *std::ranges::find_if(candidates, takes);
+  std::erase_if(candidates, [](const Member& worker) { return worker.draining; });
+  std::ranges::replace_if(candidates, std::not_fn(takes), first);
+  return team_size(candidates, matrix, settings);
+}
+
+std::vector<std::string> unless_nearly_all(const std::set<std::string>& team,
+                                           const std::vector<Member>& workers) {
+  if (double(team.size()) > kNearlyAll * double(workers.size())) return {};
+  return {team.begin(), team.end()};
+}
+
 }  // namespace
 
 std::vector<Member> takers(const Directory& directory) {
@@ -132,21 +149,15 @@ Index team_size(const std::vector<Member>& takers, const TeamMatrix& matrix, con
 
 std::vector<Index> deal_to_team(const std::vector<Member>& workers, const TeamMatrix& matrix,
                                 const Settings& settings) {
-  const std::vector<Member> listed = sparing_voters(workers);
-  std::vector<Member> takers;
-  std::vector<Index> among_takers;
-  for (const Member& worker : listed) {
-    among_takers.push_back(worker.live && !worker.draining ? std::ssize(takers) : -1);
-    if (among_takers.back() >= 0) takers.push_back(worker);
-  }
-  require(!takers.empty(), "some worker takes parts");
-  // Those that are down count too, or every fault would deal all parts anew.
-  std::vector<Member> candidates = takers;
-  for (const Member& worker : listed) {
-    if (!worker.live && !worker.draining) candidates.push_back(takers.front());
+  const std::set<std::string_view> chosen(matrix.team.begin(), matrix.team.end());
+  Index takers = 0;
+  std::vector<Index> among_takers, is_outside;
+  for (const Member& worker : sparing_voters(workers)) {
+    among_takers.push_back(worker.live && !worker.draining ? takers++ : -1);
+    is_outside.push_back(!chosen.empty() && !chosen.contains(worker.name));
   }
   const store::Pairs pairs(matrix.bucket, workers);
-  const std::vector<Index> team = pairs.team(team_size(candidates, matrix, settings));
+  const std::vector<Index> team = pairs.team(size_among(workers, matrix, settings), is_outside);
   std::vector<Member> members;
   for (const Index worker : team) members.push_back(workers[worker]);
   std::vector<Index> homes = round_the_sites(members, weights_of(members, matrix.size));
@@ -154,9 +165,21 @@ std::vector<Index> deal_to_team(const std::vector<Member>& workers, const TeamMa
     const Index worker = team[home], twin = pairs.twin_of(worker);
     home = among_takers[worker] >= 0              ? among_takers[worker]
            : twin >= 0 && among_takers[twin] >= 0 ? among_takers[twin]
-                                                  : worker % std::ssize(takers);
+                                                  : worker % takers;
   }
   return homes;
+}
+
+std::vector<std::string> emptiest_team(const std::vector<Member>& workers, const TeamMatrix& matrix,
+                                       const std::map<std::string, Index>& teams, const Settings& settings) {
+  std::vector<Index> company;
+  for (const Member& worker : workers)
+    company.push_back(teams.contains(worker.name) ? teams.at(worker.name) : 0);
+  std::set<std::string> team;
+  for (const Index worker :
+       store::Pairs(matrix.bucket, workers).team(size_among(workers, matrix, settings), company))
+    team.insert(workers[worker].name);
+  return unless_nearly_all(team, workers);
 }
 
 std::vector<std::string> team_holding(const std::string& bucket, const std::map<std::string, Index>& holders,
@@ -168,8 +191,7 @@ std::vector<std::string> team_holding(const std::string& bucket, const std::map<
     team.insert(workers[worker].name);
     if (pairs.twin_of(worker) >= 0) team.insert(workers[pairs.twin_of(worker)].name);
   }
-  if (double(team.size()) > kNearlyAll * double(workers.size())) return {};
-  return {team.begin(), team.end()};
+  return unless_nearly_all(team, workers);
 }
 
 // Half of what is free, since the parity and the other uploads' claims count on even disks.

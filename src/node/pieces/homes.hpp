@@ -22,9 +22,10 @@ std::vector<Index> deal_homes(std::vector<Member> workers, const MatrixParts& pa
 // What a matrix asks of the workers that hold it.
 struct TeamMatrix {
   std::string bucket;
-  Index units;   // parts or strips, each of which has one home
-  Bytes size;    // of one copy, as far as can be told before it has arrived
-  Seconds work;  // of one core, for all the passes over it that a solve makes
+  Index units;                         // parts or strips, each of which has one home
+  Bytes size;                          // of one copy, as far as can be told before it has arrived
+  Seconds work;                        // of one core, for all the passes over it that a solve makes
+  std::vector<std::string> team = {};  // by name, if it was chosen; see emptiest_team()
 };
 TeamMatrix in_raw_parts(std::string bucket, const MatrixParts& parts);
 TeamMatrix in_strips(std::string bucket, Index strips, Bytes raw_size);
@@ -32,10 +33,16 @@ TeamMatrix in_strips(std::string bucket, Index strips, Bytes raw_size);
 // How many of `takers` the matrix gains from. More share the work, and meet more pauses.
 Index team_size(const std::vector<Member>& takers, const TeamMatrix& matrix, const Settings& settings);
 
-// As deal_homes(), for the matrix's units, and only to its *team*: so many workers, in pairs, drawn for its
-// bucket. See store::Pairs. The twin stands in for a worker that is down, and no other unit moves.
+// As deal_homes(), for the matrix's units, and only to its *team*: so many workers, in pairs, chosen or else
+// drawn for its bucket. See store::Pairs. The twin stands in for a worker that is down, and no other unit
+// moves.
 std::vector<Index> deal_to_team(const std::vector<Member>& workers, const TeamMatrix& matrix,
                                 const Settings& settings);
+
+// The pairs that are on the fewest of the other `teams`, by name. None if those are nearly all of the
+// workers.
+std::vector<std::string> emptiest_team(const std::vector<Member>& workers, const TeamMatrix& matrix,
+                                       const std::map<std::string, Index>& teams, const Settings& settings);
 
 // The names of a bucket's holders and of their twins, sorted. None if those are nearly all of the workers.
 std::vector<std::string> team_holding(const std::string& bucket, const std::map<std::string, Index>& holders,

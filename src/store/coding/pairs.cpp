@@ -74,8 +74,18 @@ Pairs::Pairs(std::string_view bucket, const std::vector<Member>& workers) : twin
   order_.insert(order_.end(), single.begin(), single.end());
 }
 
-std::vector<Index> Pairs::team(Index size) const {
-  std::vector<Index> team(order_.begin(), order_.begin() + std::min(size, std::ssize(order_)));
+std::vector<Index> Pairs::team(Index size, std::span<const Index> company) const {
+  // A ring of three has the same sum at each member, and so stays together like a pair.
+  const auto of_pair = [&](Index worker) {
+    Index sum = company[worker];
+    for (Index other = twins_[worker], more = 2; other >= 0 && other != worker && more-- > 0;
+         other = twins_[other])
+      sum += company[other];
+    return sum;
+  };
+  std::vector<Index> team = order_;
+  if (!company.empty()) std::ranges::stable_sort(team, {}, of_pair);
+  team.resize(std::min(size, std::ssize(team)));
   const auto lacks_twin = [&](Index worker) {
     return twins_[worker] >= 0 && std::ranges::count(team, twins_[worker]) == 0;
   };

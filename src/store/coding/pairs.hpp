@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -25,8 +26,9 @@ class Pairs {
   // half of all workers share twins. Negative if there is no other site.
   Index twin_of(Index worker) const { return twins_[worker]; }
   // At least so many if there are, with their twins. They are from all sites in proportion and on different
-  // hosts as far as can be. A larger team begins with the smaller one.
-  std::vector<Index> team(Index size) const;
+  // hosts as far as can be. A larger team begins with the smaller one. If each worker's `company` is given,
+  // the pairs that have least of it come first.
+  std::vector<Index> team(Index size, std::span<const Index> company = {}) const;
 
  private:
   std::vector<Index> twins_;

@@ -221,6 +221,22 @@ TEST(Homes, OfStripsAreWholePairsAndTheTwinStandsIn) {
     EXPECT_EQ(after[strip] + (after[strip] >= down), strip == 5 ? pairs.twin_of(down) : homes[strip]);
 }
 
+TEST(Homes, OfANewMatrixAreThePairsThatAreOnFewestTeams) {
+  std::vector<Member> workers = a_thousand();
+  workers.pop_back();  // for a ring of three
+  std::map<std::string, Index> teams;
+  for (Index job = 0; job < 4; ++job) {
+    TeamMatrix matrix = in_strips(fmt::format("matrix.{}", job), 490, 10'000'000'000);
+    matrix.team = emptiest_team(workers, matrix, teams, {.team_workers = 100});
+    std::set<std::string> homes;
+    for (const Index home : deal_to_team(workers, matrix, {.team_workers = 100}))
+      homes.insert(workers[home].name);
+    EXPECT_EQ(std::vector(homes.begin(), homes.end()), matrix.team);
+    EXPECT_NEAR(homes.size(), 100, 2);
+    for (const std::string& name : homes) EXPECT_EQ(++teams[name], 1) << name;
+  }
+}
+
 TEST(Homes, AreNotOnAVotersOnlyCoreUnlessManyWorkersAre) {
   std::vector<Member> workers(34);
   for (Index i = 0; i < 34; ++i)
