@@ -67,6 +67,25 @@ TEST(Team, IsAllThatAnUploadsEpochCallsUnlessItIsAQuarterOfTheCluster) {
   }
 }
 
+TEST(Team, LeavesNoConnectionOfItsCoordinatorIdleUntilTheAnswerGoesToAll) {
+  constexpr Seconds kIdleLimit{30};
+  play(96, [=](Cluster& cluster, TeamJobs& jobs) {
+    std::map<std::pair<std::string, std::string>, Instant> last_heard;
+    std::map<std::string, Seconds> longest_idle;  // by the receiver
+    jobs.watcher = [&](const Event& event, const std::string& type) {
+      if (type == "PrepareLowRank") cluster.world().node(event.to).set_slowdown(1200);
+      const Instant at = cluster.world().timeline().now();
+      const Instant before =
+          std::exchange(last_heard.try_emplace({event.from, event.to}, at).first->second, at);
+      longest_idle[event.to] = std::max<Seconds>(longest_idle[event.to], at - before);
+    };
+    const TeamJobs::Outcome outcome = jobs.solve();
+    jobs.watcher = {};
+    ASSERT_GT(outcome.answered, 2 * kIdleLimit);
+    EXPECT_LT(longest_idle.at(outcome.job.coordinator()), kIdleLimit);
+  });
+}
+
 TEST(Team, GoesOnWithoutASilentMemberOrOutsider) {
   for (const bool in_team : {false, true}) {
     play(32, [=](Cluster& cluster, TeamJobs& jobs) {

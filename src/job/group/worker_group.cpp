@@ -4,6 +4,7 @@
 
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "farsolve/store.pb.h"
 #include "job/group/link_check.hpp"
 
 namespace farsolve::job {
@@ -19,6 +20,27 @@ constexpr Seconds kExcludeUnreachable{120};
 constexpr Seconds kExcludeCrowded{120};
 constexpr Seconds kExcludeRestarting{120};
 constexpr Index kRestartsThatExclude = 2;
+// Well within the time after which an idle connection is closed.
+constexpr Seconds kBetweenGreetings{15};
+// Fewer handshakes take no time to speak of.
+constexpr Index kFewestOutsidersGreeted = 64;
+
+// The answer's parity goes to all workers, and the job's start has just called them all. A thousand new
+// handshakes would take the coordinator's core for seconds (journal/4824).
+[[noreturn]] void stay_in_touch(const Services& services, const WorkerGroup& worker_group) {
+  for (Scope calls;;) {
+    sleep_for(kBetweenGreetings);
+    std::vector<Member> outsiders = services.directory.workers();
+    std::erase_if(outsiders,
+                  [&](const Member& worker) { return !worker.live || worker_group.find(worker.name); });
+    if (std::ssize(outsiders) < kFewestOutsidersGreeted) continue;
+    for (const Member& worker : outsiders) {
+      calls.spawn([&services, address = worker.address] {
+        std::ignore = services.rpc.call<pb::StoreDone>(address, pb::StorePing(), kBetweenGreetings);
+      });
+    }
+  }
+}
 
 Index site_number(const Services& services, const Member& member) {
   const auto& sites = services.directory.sites();
@@ -245,6 +267,7 @@ Fault WorkerGroup::watch(const PollCallbacks& callbacks) {
     fatal ? may_return_.clear() : peers_.set_lost(lost_);
   };
   Scope pollers;
+  pollers.spawn([this] { stay_in_touch(services_, *this); });
   for (WorkerId worker = 0; worker < size(); ++worker) {
     pollers.spawn([&, worker] {
       while (!fatal && (!is_lost(worker) || may_return_.contains(worker))) {

@@ -386,6 +386,8 @@ Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
   }
   if (size <= kSmallBlock && needs_parity(block_write.purpose)) join_group();
   underway->permit = memory_.acquire(memory);
+  const std::shared_ptr<void> listed(
+      nullptr, [this, place = spreading_.insert(block_write.id)](void*) { spreading_.erase(place); });
   const auto outcome =
       underway->delivery.emplace(peers_, fetcher_, std::move(block_write), leave_free).protect();
   if (outcome) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/coding/block_health.hpp"
 #include "store/remote/fetch.hpp"
 #include "store/remote/peers.hpp"
@@ -37,6 +39,7 @@ class BlockWriter {
 
   // Returns as soon as the block is protected. The writes that are its slack go on in the background.
   Result<Outcome> spread(BlockWrite block_write);
+  bool is_spreading(const BlockId& id) const { return spreading_.contains(id); }
   void keep_room(std::function<Bytes()> promised) { promised_ = std::move(promised); }
   // What the writes that yield leave free. It may wait.
   Bytes promised_room() const { return promised_ ? promised_() : 0; }
@@ -47,6 +50,7 @@ class BlockWriter {
   Peers& peers_;
   Fetcher& fetcher_;
   std::function<Bytes()> promised_;
+  std::multiset<BlockId> spreading_;
   Semaphore memory_;
   Semaphore uploads_if_short_;
   bool is_gathering_ = false;

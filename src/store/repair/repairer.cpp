@@ -95,6 +95,9 @@ pb::StoreSent Repairer::keep_copy(const pb::StoreRepair& request) {
 
 pb::StoreSent Repairer::repair(const pb::StoreRepair& request) {
   const BlockId id = from_message(request.block());
+  // On a slow link a put looks like damage for long. The scanner will look again.
+  if (request.throttled() && block_writer_.is_spreading(id))
+    return probe("store.repair_left_to_put"), pb::StoreSent();
   const Purpose purpose = request.only_copies() ? Purpose::copies
                           : request.throttled() ? Purpose::repair
                                                 : Purpose::put;

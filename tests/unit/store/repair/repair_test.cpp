@@ -1,4 +1,5 @@
 #include "tests/unit/store/cluster.hpp"
+#include "tests/world/second_copies.hpp"
 
 namespace farsolve::store {
 namespace {
@@ -119,6 +120,33 @@ Seconds time_to_repair(Index lost, bool jobs_run) {
 TEST(Repair, YieldsToRunningJobsUnlessProtectionIsLow) {
   EXPECT_GT(time_to_repair(3, true), 1.5 * time_to_repair(3, false));
   EXPECT_LT(time_to_repair(7, true), 1.1 * time_to_repair(7, false));
+}
+
+TEST(Repair, SendsNothingForABlockThatIsStillBeingPut) {
+  for_seeds(3, {2, 2, 2, 2}, Cluster::Upkeep::on, [](Cluster& cluster) {
+    Index of_the_put = 0, of_repairs = 0;
+    // The pieces seem to lie in a long queue.
+    cluster.world.links().set_filter([&](const Address& from, const Address& to, Packet& packet) {
+      constexpr int kUpload = 2;
+      if (from == to || !world::request_in<pb::StoreWrite>(packet)) return true;
+      ++(packet.header[0] >> 4 == kUpload ? of_the_put : of_repairs);
+      return false;
+    });
+    const Probe left("store.repair_left_to_put");
+    const Block block = cluster.block("matrix", 0);
+    cluster
+        .on("w0000",
+            [&](Store& store) {
+              const InClass in_class(TrafficClass::upload);
+              return race({[&] { store.put(block.id, block.bytes, "site0", "w0000").value(); },
+                           [] { sleep_for(Seconds(60)); }});
+            })
+        .value();
+    cluster.world.links().set_filter({});
+    EXPECT_GT(of_the_put, 0);
+    EXPECT_GT(left.count(), 0);
+    EXPECT_EQ(of_repairs, 0);
+  });
 }
 
 TEST(Repair, WidensTheCoverAsTheClusterGrows) {
