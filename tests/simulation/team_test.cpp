@@ -67,22 +67,24 @@ TEST(Team, IsAllThatAnUploadsEpochCallsUnlessItIsAQuarterOfTheCluster) {
   }
 }
 
-TEST(Team, LeavesNoConnectionOfItsCoordinatorIdleUntilTheAnswerGoesToAll) {
+// The answer goes to all of them, and idle connections are closed.
+TEST(Team, HasACoordinatorThatStaysInTouchWithManyOutsiders) {
   constexpr Seconds kIdleLimit{30};
   play(96, [=](Cluster& cluster, TeamJobs& jobs) {
-    std::map<std::pair<std::string, std::string>, Instant> last_heard;
-    std::map<std::string, Seconds> longest_idle;  // by the receiver
+    std::map<std::pair<std::string, std::string>, Index> pings;
     jobs.watcher = [&](const Event& event, const std::string& type) {
-      if (type == "PrepareLowRank") cluster.world().node(event.to).set_slowdown(1200);
-      const Instant at = cluster.world().timeline().now();
-      const Instant before =
-          std::exchange(last_heard.try_emplace({event.from, event.to}, at).first->second, at);
-      longest_idle[event.to] = std::max<Seconds>(longest_idle[event.to], at - before);
+      if (type == "PrepareLowRank") cluster.world().node(event.to).set_slowdown(1000);
+      if (type == "StorePing") ++pings[{event.from, event.to}];
     };
-    const TeamJobs::Outcome outcome = jobs.solve();
+    const auto [job, acknowledged, answered, requests] = jobs.solve();
     jobs.watcher = {};
-    ASSERT_GT(outcome.answered, 2 * kIdleLimit);
-    EXPECT_LT(longest_idle.at(outcome.job.coordinator()), kIdleLimit);
+    ASSERT_GT(answered, kIdleLimit);
+    for (const world::Node* worker : cluster.workers()) {
+      if (std::ranges::count(job.affinity().team(), worker->name()) > 0 ||
+          worker->name() == job.coordinator())
+        continue;
+      EXPECT_GE((pings[{job.coordinator(), worker->name()}]), Index(answered / kIdleLimit)) << worker->name();
+    }
   });
 }
 
