@@ -12,6 +12,26 @@ constexpr Bytes kMemoryPerPacking = 8;
 constexpr Seconds kLongestWait{2.5};
 constexpr double kRoundsOfPatience = 2;
 
+// Small buffers come from the heap, whose pages are fresh. Large ones were touched during the upload.
+class Arena {
+ public:
+  template <numeric::Entry E>
+  numeric::Matrix<E> keep(const numeric::Matrix<E>& matrix) {
+    const Bytes size = round_up(matrix.buffer().size(), kAlignment);
+    if (size == 0 || size > kChunk / 4) return matrix;
+    if (size > rest_.size()) rest_ = Buffer::allocate(kChunk);
+    std::copy_n(matrix.buffer().data(), matrix.buffer().size(), rest_.data());
+    const Buffer own = rest_.slice(0, matrix.buffer().size());
+    rest_ = rest_.slice(size, rest_.size() - size);
+    return {own, matrix.rows, matrix.cols};
+  }
+
+ private:
+  static constexpr Bytes kChunk = 256 * kKiB, kAlignment = 64;
+
+  Buffer rest_;
+};
+
 }  // namespace
 
 bool CodedRunReader::Request::is_done() const {
@@ -66,6 +86,19 @@ void CodedRunReader::take_kept(Request& request) {
     if (row.runs || kept.mapped().order != request.order || !row.own_tiles.empty()) continue;
     row.runs = kept.mapped().runs;
     probe("low_rank.sketched_row_ahead");
+  }
+}
+
+// All of them or none, since rows may share a bundle.
+void CodedRunReader::keep(const Request& ahead) {
+  Bytes size = 0;
+  for (const WantedRow& row : ahead.rows) {
+    if (row.runs && kept_.contains(row.position)) return;
+    if (row.runs) size += row.runs->size();
+  }
+  if (size == 0 || !keeps_ || !room_to_keep_.take(size)) return;
+  for (const WantedRow& row : ahead.rows) {
+    if (row.runs) kept_.emplace(row.position, Kept{ahead.order, *row.runs});
   }
 }
 
@@ -138,10 +171,7 @@ void CodedRunReader::serve(const matrix::Part& part) {
       if (!status || request == ahead || request->order.samples > 0 || !request->is_done()) continue;
       queue.expected.erase(strip_of(*request));
     }
-    for (const WantedRow& row : ahead->rows) {
-      if (keeps_ && row.runs && !kept_.contains(row.position) && room_to_keep_.take(row.runs->size()))
-        kept_.emplace(row.position, Kept{ahead->order, *row.runs});
-    }
+    keep(*ahead);
     for (const auto& request : queue.waiting) take_kept(*request);
     queue.waiting.remove_if([](const auto& request) { return request->is_done(); });
   }
@@ -157,6 +187,7 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
     });
   }
   HeldTiles<E> tiles;
+  Arena arena;
   Bytes size = 0;
   const Bytes room = queue.is_too_large ? -1 : room_for_tiles();
   bool has_terms = false;
@@ -166,7 +197,8 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
     size += tile.u.buffer().size() + tile.v.buffer().size() +
             tile.entries.rows * tile.entries.cols * Bytes(sizeof(E));
     if (size > room) return tiles.clear();
-    HeldTile<E>& one = tiles.emplace_back(HeldTile<E>{first_col, tile, {}});
+    HeldTile<E>& one =
+        tiles.emplace_back(HeldTile<E>{first_col, {{}, arena.keep(tile.u), arena.keep(tile.v)}, {}});
     if (tile.entries.data) one.tile.entries = one.entries = numeric::Matrix<E>::copy_of(tile.entries);
   });
   if (has_terms) probe("low_rank.runs_from_coded_factors");
@@ -176,7 +208,7 @@ void CodedRunReader::scan(const matrix::Part& part, const NearTiles::Visit<E>& v
   queue.held = std::make_shared<decltype(Queue::held)::element_type>(std::move(tiles));
 }
 
-// As many of the rows as there is memory for.
+// As many of the rows as there is memory for. A request that takes bundles is served whole, or not yet.
 template <numeric::Entry E>
 void CodedRunReader::decode(const matrix::Part& part, const Requests& requests) {
   const matrix::Shape& shape = rows_.shape();
@@ -186,11 +218,19 @@ void CodedRunReader::decode(const matrix::Part& part, const Requests& requests) 
       std::min(memory_.memory() / kMemoryPerPacking, memory_.room(Worth::needed) / 2) / threads_;
   Bytes memory = 0;
   for (const auto& request : requests) {
+    const auto packed_form = [&](const WantedRow& row) {
+      return typename TilePacker<E>::Row{shape.place_of(tiling_.rows[row.position]), row.position,
+                                         &request->order, row.own_tiles};
+    };
+    const bool is_whole = request->order.takes_bundles && !request->rows.empty();
+    if (is_whole && memory > 0 &&
+        memory + std::ssize(request->rows) *
+                     TilePacker<E>::memory_for(places_, packed_form(request->rows[0])) >
+            most)
+      continue;
     for (WantedRow& row : request->rows) {
-      if (row.runs || memory > most) continue;
-      packed.push_back(
-          {shape.place_of(tiling_.rows[row.position]), row.position, &request->order, row.own_tiles});
-      memory += TilePacker<E>::memory_for(places_, packed.back());
+      if (row.runs || (memory > most && !is_whole)) continue;
+      memory += TilePacker<E>::memory_for(places_, packed.emplace_back(packed_form(row)));
       takers.push_back(&row);
     }
   }

@@ -67,6 +67,7 @@ class CodedRunReader {
   void drop_sketches();
   void drop_tiles();
   void take_kept(Request& request);
+  void keep(const Request& ahead);
   void serve(const matrix::Part& part);
   void await_company(Index part);
   std::shared_ptr<Request> rows_to_sketch_ahead(Index part);
