@@ -67,6 +67,27 @@ TEST(Team, IsAllThatAnUploadsEpochCallsUnlessItIsAQuarterOfTheCluster) {
   }
 }
 
+// The answer goes to all of them, and idle connections are closed.
+TEST(Team, HasACoordinatorThatStaysInTouchWithManyOutsiders) {
+  constexpr Seconds kIdleLimit{30};
+  play(96, [=](Cluster& cluster, TeamJobs& jobs) {
+    std::map<std::pair<std::string, std::string>, Index> pings;
+    jobs.watcher = [&](const Event& event, const std::string& type) {
+      if (type == "PrepareLowRank") cluster.world().node(event.to).set_slowdown(1000);
+      if (type == "StorePing") ++pings[{event.from, event.to}];
+    };
+    const auto [job, acknowledged, answered, requests] = jobs.solve();
+    jobs.watcher = {};
+    ASSERT_GT(answered, kIdleLimit);
+    for (const world::Node* worker : cluster.workers()) {
+      if (std::ranges::count(job.affinity().team(), worker->name()) > 0 ||
+          worker->name() == job.coordinator())
+        continue;
+      EXPECT_GE((pings[{job.coordinator(), worker->name()}]), Index(answered / kIdleLimit)) << worker->name();
+    }
+  });
+}
+
 TEST(Team, GoesOnWithoutASilentMemberOrOutsider) {
   for (const bool in_team : {false, true}) {
     play(32, [=](Cluster& cluster, TeamJobs& jobs) {
