@@ -70,7 +70,7 @@ TEST(Team, IsAllThatAnUploadsEpochCallsUnlessItIsAQuarterOfTheCluster) {
 
 TEST(Team, OfManyWorkersMovesEachFineTileOnceAndBeforeTheLastStrip) {
   for (const bool loses_a_gatherer : {false, true}) {
-    spdlog::set_level(spdlog::level::info);
+    spdlog::set_level(spdlog::level::off);
     Scenario scenario = TeamJobs::scenario(1, 64);
     scenario.settings.defer_parity_from_n = kMaxOrder;
     scenario.settings.sketch_from_n = 0, scenario.settings.fine_copy = 3;
@@ -95,12 +95,34 @@ TEST(Team, OfManyWorkersMovesEachFineTileOnceAndBeforeTheLastStrip) {
       EXPECT_GT(passes("low_rank.multiplied_patch"), 0);
       EXPECT_EQ(passes("low_rank.went_on_without_fine_copy"), 0);
       if (!loses_a_gatherer) {
-        EXPECT_LE(outcome.requests.at("GetFineTiles"), passes("low_rank.gathered_fine_tiles_ahead"));
+        // A gatherer's requests are revocable, and those are not counted.
+        EXPECT_FALSE(outcome.requests.contains("GetFineTiles"));
       }
       cluster.on_event({});
       cluster.world().shut_down();
     });
   }
+}
+
+// The answer goes to all of them, and idle connections are closed.
+TEST(Team, HasACoordinatorThatStaysInTouchWithManyOutsiders) {
+  constexpr Seconds kIdleLimit{30};
+  play(96, [=](Cluster& cluster, TeamJobs& jobs) {
+    std::map<std::pair<std::string, std::string>, Index> pings;
+    jobs.watcher = [&](const Event& event, const std::string& type) {
+      if (type == "PrepareLowRank") cluster.world().node(event.to).set_slowdown(1000);
+      if (type == "StorePing") ++pings[{event.from, event.to}];
+    };
+    const auto [job, acknowledged, answered, requests] = jobs.solve();
+    jobs.watcher = {};
+    ASSERT_GT(answered, kIdleLimit);
+    for (const world::Node* worker : cluster.workers()) {
+      if (std::ranges::count(job.affinity().team(), worker->name()) > 0 ||
+          worker->name() == job.coordinator())
+        continue;
+      EXPECT_GE((pings[{job.coordinator(), worker->name()}]), Index(answered / kIdleLimit)) << worker->name();
+    }
+  });
 }
 
 TEST(Team, GoesOnWithoutASilentMemberOrOutsider) {

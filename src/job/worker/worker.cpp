@@ -5,6 +5,7 @@
 
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
+#include "core/runtime/due.hpp"
 #include "core/runtime/memory_ledger.hpp"
 #include "core/runtime/restart.hpp"
 #include "job/group/link_check.hpp"
@@ -15,7 +16,6 @@
 #include "job/worker/dense/tile_migration.hpp"
 #include "job/worker/factor_cache.hpp"
 #include "job/worker/low_rank/session.hpp"
-#include "job/worker/session/process_memory.hpp"
 #include "job/worker/session/warm_memory.hpp"
 #include "job/worker/session_requests.hpp"
 #include "matrix/models/models.hpp"
@@ -71,11 +71,7 @@ class Worker::State {
     warm_.prepare(share + share / 2, std::min(share, memory / 4));
   }
 
-  Bytes factor_bytes() const {
-    Bytes total = 0;
-    for (const auto& [id, factors] : factor_cache_.all()) total += factors->memory_while_refining();
-    return total;
-  }
+  Bytes factor_bytes() const { return factor_cache_.needed_bytes(); }
 
   void release(const std::string& job_id, Epoch epoch, bool keep_tiles) {
     if (!job_entries_.contains(job_id)) return;
@@ -136,6 +132,7 @@ class Worker::State {
     serve<wire::Prepare, wire::Prepared>(
         [this](const auto& request, Buffer) { return With{prepare(request)}; });
     serve<wire::PrepareLowRank, wire::Done>([this](const wire::PrepareLowRank& plan, Buffer) {
+      adopt_due(plan.due());
       begin_session(plan, [&](std::shared_ptr<low_rank::Factors> factors, Timeline& timeline) {
         warm_.take();  // its pages were meant for dense tiles
         return std::make_unique<low_rank::Session>(services_, std::move(factors), plan, timeline);
@@ -315,7 +312,7 @@ class Worker::State {
     look_for_jobs_set_aside(plan.job_id());
     send_guests_away(plan.epoch(), plan.attempt().factors(), plan.job_id());
     for (;;) {
-      const auto factors = factor_cache_.take(plan, services_.directory.self().memory);
+      const auto factors = factor_cache_.take(plan);
       services_.models.make_way();
       const bool is_crowded =
           double(factor_cache_.planned_bytes()) > kMostWithGuests * double(services_.directory.self().memory);
@@ -352,13 +349,13 @@ class Worker::State {
     job_entry->entered.notify();
   }
 
-  // Messages, packing and uploads ask nobody for room, so what only saves time must go before they need it.
+  // Factors grow, and messages and kernels ask nobody for room. Caches must go before either needs it.
   void watch_memory() {
-    const Bytes memory = services_.directory.self().memory;
+    MemoryLedger& ledger = services_.memory;
     for (bool is_busy = false;;) {
-      sleep_for(is_busy || services_.memory.held(Worth::handy) > 0 ? kMemoryGlance : kIdleMemoryGlance);
-      is_busy = factor_cache_.leave_headroom(memory);
-      services_.memory.audit();
+      sleep_for(is_busy || ledger.unlisted() > 0 ? kMemoryGlance : kIdleMemoryGlance);
+      is_busy = factor_cache_.settle();
+      ledger.audit();
     }
   }
 
@@ -396,10 +393,12 @@ class Worker::State {
   LinkTester link_tester_{services_};
   FactorCache factor_cache_{services_.directory.self().threads, services_.memory,
                             [this] { return running_factors(); }};
-  WarmMemory warm_{services_.runtime};
+  WarmMemory warm_{services_.runtime, services_.memory};
   scheduler::PauseMeter pause_meter_{services_.runtime, services_.settings};
   ThreadScheduler turns_;
   JobEntries job_entries_;
+  // Sessions wait as they end, and meanwhile the ledger may ask which jobs run.
+  const std::shared_ptr<void> entries_end_{nullptr, [this](void*) { std::exchange(job_entries_, {}); }};
   std::shared_ptr<void>
       lifeline_;  // from a fence until all jobs have long been quiet, so between attempts too
   double bytes_flops_per_s_ = 0;

@@ -50,9 +50,7 @@ void PatchHolder::gather(const wire::GatherPatch& request) {
     wire::GetFineTiles wanted = request_for(request.epoch(), strips[i], gathered.columns);
     wanted.set_only_if_made(true);
     const auto reply = peers_.call_revocably<wire::Done>(sources[i][0], wanted);
-    if (!reply || begun_.contains(number) ||
-        !factors_.has_spare_room(reply->payload.size(), services_.directory.self().memory))
-      return;
+    if (!reply || begun_.contains(number) || !factors_.has_spare_room(reply->payload.size())) return;
     gathered.strips[strips[i]] = reply->payload;
     gathered.size += reply->payload.size(), factors_.fine.filling += reply->payload.size();
   };
@@ -95,7 +93,7 @@ void PatchHolder::fill(const wire::FillPatch& request, const std::function<void(
         known == at_hand.end() ? peers_.ask_any(sources[i], kPatience, ask).value() : known->second;
     fetched[i] = split_buffers(joined, std::ssize(patch.columns));
     size += joined.size(), fine.filling += joined.size();
-    if (!factors_.has_spare_room(0, services_.directory.self().memory))
+    if (!factors_.has_spare_room(0))
       throw Failure(error(Code::unavailable, "{} has no room for a patch", peers_[peers_.self()].name()));
   }).value();
   offload(Lane::compute, [&] {
