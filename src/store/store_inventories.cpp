@@ -115,9 +115,12 @@ std::vector<Holding> Store::locate(const std::string& bucket, const std::vector<
     for (const auto& [id, health] : found.block_health) next += id.index == next && !health.holders().empty();
     return has_all = next >= count;
   };
-  const Inventory found = take_inventory(
-      parts_->peers, bucket,
-      {.workers = workers, .wait = Peers::Wait::for_failure_timeout, .pin = true, .suffices = suffices});
+  const Inventory found = take_inventory(parts_->peers, bucket,
+                                         {.workers = workers,
+                                          .wait = Peers::Wait::for_failure_timeout,
+                                          .pin = true,
+                                          .suffices = suffices,
+                                          .copies_may_suffice = true});
   std::vector<Holding> located = holdings(found);
   if (!has_all) return located;
   const std::vector<Member>& all = found.cluster_map->workers();

@@ -110,7 +110,6 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "low_rank.multiplied_patch",
                                          "low_rank.replaced_lost_patch",
                                          "low_rank.sketched_row_ahead",
-                                         "low_rank.went_on_without_fine_copy",
                                          "low_rank.passed_by_a_source",
                                          "low_rank.replayed_column",
                                          "low_rank.restored_panel",
@@ -323,7 +322,8 @@ TEST(Simulation, KeepsEveryPromiseWithACopyOfSixDigits) {
   print_paths(findings);
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kCoarseCopySeeds || campaign.workers != 0) return;
-  for (const char* path : {"audit.x_met_every_row", "numeric.checked_beside_the_iteration"})
+  for (const char* path :
+       {"audit.x_met_every_row", "numeric.checked_beside_the_iteration", "low_rank.lost_patch_ended_epoch"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "core/probe.hpp"
 #include "tests/simulation/team_jobs.hpp"
 
 namespace farsolve::simulation {
@@ -21,11 +22,8 @@ const System& dam() {
   return system;
 }
 
-void play(Index workers, const std::function<void(Cluster&, TeamJobs&)>& body,
-          Index defer_parity_from_n = 16) {
+void play(const Scenario& scenario, const std::function<void(Cluster&, TeamJobs&)>& body) {
   spdlog::set_level(spdlog::level::off);
-  Scenario scenario = TeamJobs::scenario(1, workers);
-  scenario.settings.defer_parity_from_n = defer_parity_from_n;
   Cluster cluster(scenario);
   cluster.world().run([&] {
     TeamJobs jobs(cluster, dam());
@@ -35,11 +33,31 @@ void play(Index workers, const std::function<void(Cluster&, TeamJobs&)>& body,
   });
 }
 
+void play(Index workers, const std::function<void(Cluster&, TeamJobs&)>& body,
+          Index defer_parity_from_n = 16) {
+  Scenario scenario = TeamJobs::scenario(1, workers);
+  scenario.settings.defer_parity_from_n = defer_parity_from_n;
+  play(scenario, body);
+}
+
 world::Node& one_of(Cluster& cluster, const TeamJobs& jobs, const pb::Job& job, bool in_team) {
   return **std::ranges::find_if(cluster.workers(), [&](const world::Node* worker) {
     return (std::ranges::count(job.affinity().team(), worker->name()) > 0) == in_team &&
            worker != &jobs.entrance() && worker->name() != job.coordinator();
   });
+}
+
+std::vector<std::string> twins_in(Cluster& cluster, const TeamJobs& jobs, const pb::Job& job) {
+  store::Store& store = cluster.process(jobs.entrance())->store();
+  std::vector<std::string> pair;
+  cluster.world().node(jobs.entrance().name()).run([&] {
+    for (const store::Holding& part : std::vector(store.inventory(job.matrix().bucket()).value())) {
+      if (std::ranges::count(part.holders, jobs.entrance().name()) == 0 &&
+          std::ranges::count(part.holders, job.coordinator()) == 0)
+        pair = part.holders;
+    }
+  });
+  return pair;
 }
 
 TEST(Team, IsAllThatALoadCasesEpochCallsHoweverLargeTheCluster) {
@@ -94,18 +112,70 @@ TEST(Team, LeavesALoadCaseItsAcknowledgementThoughAWholeCopyIsOutOfSight) {
   play(kTeam, body, /*defer_parity_from_n=*/1'000'000);
 }
 
+TEST(Team, RunsALoadCaseAtTheSiteWhoseShelvesAreFull) {
+  for (const Seed seed : {1, 2, 3}) {
+    Scenario scenario = TeamJobs::scenario(seed, 32);
+    scenario.settings.skeleton_from_n = 16;
+    play(scenario, [](Cluster& cluster, TeamJobs& jobs) {
+      const pb::Job first = jobs.solve().job;
+      ASSERT_GT(first.attempts(0).skeleton_rounds(), 0);
+      const TeamJobs::Outcome load_case = jobs.load_case();
+      EXPECT_EQ(cluster.world().node(load_case.job.coordinator()).site(),
+                cluster.world().node(first.coordinator()).site());
+      EXPECT_FALSE(load_case.requests.contains("GetGroup"));
+    });
+  }
+}
+
+TEST(Team, AsksAHolderOfAPatchThoughItWasPausedAtTheRollCall) {
+  Scenario scenario = TeamJobs::scenario(1, 32);
+  scenario.settings.sketch_from_n = 0, scenario.settings.fine_copy = 3;
+  play(scenario, [](Cluster& cluster, TeamJobs& jobs) {
+    std::map<std::string, Index> asked;
+    world::Node* late = nullptr;
+    jobs.solve();
+    jobs.watcher = [&](const Event& event, const std::string& type) {
+      if (type == "MultiplyPatch") ++asked[event.to];
+      if (type == "PrepareLowRank" && late && late->paused()) late->resume();
+    };
+    asked.erase(jobs.load_case().job.coordinator()), asked.erase(jobs.entrance().name());
+    ASSERT_FALSE(asked.empty());
+    late = &cluster.world().node(std::exchange(asked, {}).rbegin()->first);
+    late->pause();
+    jobs.load_case();
+    EXPECT_GT(asked[late->name()], 0);
+    jobs.watcher = {};
+  });
+}
+
+TEST(Team, NeedNotSayWhereTheBlocksAreForALoadCase) {
+  play(32, [](Cluster&, TeamJobs& jobs) {
+    jobs.solve(), jobs.load_case();
+    sleep_for(Seconds(5));
+    const auto before = probe_counts()["solve.recalled_blocks"];
+    EXPECT_TRUE(jobs.load_case().job.recoveries().empty());
+    EXPECT_EQ(probe_counts()["solve.recalled_blocks"], before + 1);
+  });
+}
+
+TEST(Team, StartsALoadCaseWhileItsCommitWaitsForAPausedPair) {
+  play(32, [](Cluster& cluster, TeamJobs& jobs) {
+    const std::vector<std::string> pair = twins_in(cluster, jobs, jobs.solve().job);
+    ASSERT_EQ(pair.size(), 2u);
+    for (const std::string& name : pair) cluster.world().node(name).pause();
+    Scope pauses;
+    pauses.spawn([&] {
+      sleep_for(Seconds(2));
+      for (const std::string& name : pair) cluster.world().node(name).resume();
+    });
+    const pb::Timing timing = jobs.load_case().job.timing();
+    EXPECT_GT(timing.acknowledged_at_s(), timing.started_at_s() + 1);
+  });
+}
+
 TEST(Team, ReadsFromParityWhatBothTwinsHaveLost) {
   play(32, [](Cluster& cluster, TeamJobs& jobs) {
-    const pb::Job job = jobs.solve().job;
-    store::Store& store = cluster.process(jobs.entrance())->store();
-    std::vector<std::string> pair;
-    cluster.world().node(jobs.entrance().name()).run([&] {
-      for (const store::Holding& part : std::vector(store.inventory(job.matrix().bucket()).value())) {
-        if (std::ranges::count(part.holders, jobs.entrance().name()) == 0 &&
-            std::ranges::count(part.holders, job.coordinator()) == 0)
-          pair = part.holders;
-      }
-    });
+    const std::vector<std::string> pair = twins_in(cluster, jobs, jobs.solve().job);
     ASSERT_EQ(pair.size(), 2u);
     for (const std::string& name : pair) cluster.world().node(name).wipe();
     EXPECT_EQ(jobs.load_case().job.state(), pb::SOLVED);

@@ -17,6 +17,7 @@
 #include "job/coordinator/low_rank/run.hpp"
 #include "job/coordinator/record/lost_parts.hpp"
 #include "job/coordinator/record/stall_detector.hpp"
+#include "job/coordinator/remembered_blocks.hpp"
 #include "job/group/rounding.hpp"
 #include "job/protocol/hold_points.hpp"
 #include "job/protocol/stated_accuracy.hpp"
@@ -159,6 +160,8 @@ class Coordinator {
     Seconds roll_call{};
     Result<pb::PatchHolders> patch_holders = pb::PatchHolders();
     const auto find_parts = [&] {
+      auto known = in_haste ? recall_blocks(services_, job, carried_.exclusions) : std::nullopt;
+      if (known) return void(parts = std::move(*known));
       parts = capture([&] { return locate_blocks(services_, job, carried_.exclusions, in_haste); });
     };
     const auto locate = [&] {

@@ -90,6 +90,7 @@ void note_factors(const pb::Job& lender, pb::Affinity& affinity, const Settings&
     return;
   affinity.set_factored_by(method);
   *affinity.mutable_allocation() = lender.allocation();
+  *affinity.mutable_team() = lender.affinity().team();
 }
 
 void note_lenders(const pb::Job& lender, const std::string& id, pb::Job& job) {

@@ -26,6 +26,7 @@
 #include "node/jobs/upload_expiry.hpp"
 #include "node/pieces/homes.hpp"
 #include "node/saving/acknowledger.hpp"
+#include "node/saving/head_start.hpp"
 #include "node/saving/stored_input.hpp"
 #include "scheduler/ladder.hpp"
 
@@ -443,6 +444,7 @@ pb::Job Uploads::seal(const pb::Job& found, Submission submission) {
   committed.set_pins(submission.options.keep_s() > 0);
   claims_.check_growth(open_job, committed);
   std::optional<Index> look;
+  std::optional<StoredInput> unchecked;
   const auto secured = capture([&] {
     // An earlier request has looked, and slabs may have come since.
     if (submission.assembled && !submission.coding && may_have_both_forms(upload))
@@ -466,6 +468,9 @@ pb::Job Uploads::seal(const pb::Job& found, Submission submission) {
                           : store::Redundancy::full;
     if (shares)
       redundancy = std::max(redundancy, store::Redundancy::two_copies);  // nobody would send it again
+    if (redundancy == store::Redundancy::two_copies && may_be_low_rank &&
+        (unchecked = input_for_head_start(table_, store_, members_, settings_, open_job, submission)))
+      return *unchecked;
     const pb::StoredMatrix shared = shape.has_patch() ? apply_patch(open_job, submission) : open_job.matrix();
     StoredInput stored = secure_input(store_, members_, submission, shared, redundancy).value();
     // Strays cannot be erased before the acknowledgement, and might leave a deferred parity no room.
@@ -507,7 +512,8 @@ pb::Job Uploads::seal(const pb::Job& found, Submission submission) {
         throw Failure(error(Code::unavailable, "a sender of job {} has finished during its commit", id));
     }
     enqueue(job, submission, input);
-    if (job.has_affinity() || !team.empty()) assign(job.mutable_affinity()->mutable_team(), team);
+    if (!unchecked && (job.has_affinity() || !team.empty()))
+      assign(job.mutable_affinity()->mutable_team(), team);
     job.set_too_large_for_dense(too_large_for_dense);
     if (job.affinity().factored_by() == pb::LOW_RANK && !may_be_low_rank &&
         job.n() >= settings_.low_rank_from_n)
@@ -516,12 +522,13 @@ pb::Job Uploads::seal(const pb::Job& found, Submission submission) {
     if (job.has_provisional() && parity_first) control::put_parity_first(job);
     if (!submission.failure.empty()) fail_at_once(job, submission.failure);
   };
-  const pb::Job job = update_if_open(id, upload.number(), queue);
+  pb::Job job = update_if_open(id, upload.number(), queue);
   if (job.state() == pb::UPLOADING) throw Failure(begun_again(id));
   if (job.has_provisional()) records_.announce(job);
   if (open_job.uploads_size() > 1) {
     for (const std::string& bucket : control::input_buckets(open_job)) store_.reconsider(bucket);
   }
+  if (unchecked) job = check_behind_head_start(table_, store_, members_, job, submission, *unchecked);
   // An erasure can arrive at any later time. Until the acknowledgement is on record, the id can still come
   // free and be bound to these very parts.
   if (!input.strays.empty() && control::is_acknowledged(job) &&

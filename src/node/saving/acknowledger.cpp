@@ -23,13 +23,6 @@ constexpr Seconds kRetryAfter{1}, kLongestTry{3600};
 constexpr Seconds kLongestIsolation{15};
 constexpr Seconds kLongestWaitForHolders{30}, kLookAtAbandonedAfter{600};
 
-// If it has been without room in between, what was checked may have been evicted.
-bool same_binding(const pb::Job& one, const pb::Job& other) {
-  return control::awaits_acknowledgement(one) && one.input_digest() == other.input_digest() &&
-         one.provisional().committed_at_s() == other.provisional().committed_at_s() &&
-         !control::has_given_up_room(one) && one.claim().grants() == other.claim().grants();
-}
-
 // A matrix that stays as a cache gets its parity too, unless that would only be evicted.
 Result<StoredInput> secure_as(pb::Durability least, store::Store& store, const Directory& directory,
                               const pb::Job& job, Bytes& wan_bytes) {
@@ -46,6 +39,12 @@ Result<StoredInput> secure_as(pb::Durability least, store::Store& store, const D
 }
 
 }  // namespace
+
+bool same_binding(const pb::Job& one, const pb::Job& other) {
+  return control::awaits_acknowledgement(one) && one.input_digest() == other.input_digest() &&
+         one.provisional().committed_at_s() == other.provisional().committed_at_s() &&
+         !control::has_given_up_room(one) && one.claim().grants() == other.claim().grants();
+}
 
 pb::Job secure_and_acknowledge(Rpc& rpc, control::JobTable& table, store::Store& store,
                                const Directory& directory, Records& records, const pb::Job& job,

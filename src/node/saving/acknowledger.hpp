@@ -9,6 +9,10 @@
 
 namespace farsolve::node {
 
+// Whether `one` awaits the acknowledgement of the input that was checked for the `other`.
+// If it has been without room in between, what was checked may have been evicted.
+bool same_binding(const pb::Job& one, const pb::Job& other);
+
 // Acknowledges a provisional job: with parity for its matrix, or, if it has ended and that parity would not
 // stay, with its outcome in the store and the matrix at two sites. Returns the job as it then is, which no
 // client may see before it is on record. `wan_bytes` counts what this and earlier tries have sent. Throws

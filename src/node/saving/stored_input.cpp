@@ -371,6 +371,19 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
   return input;
 }
 
+Result<StoredInput> secure_rhs(store::Store& store, const Directory& directory,
+                               const Submission& submission) {
+  StoredInput input;
+  const Status secured = store.for_whole_cluster([&] {
+    store.check_enough_live().value();
+    InputCheck check(store, directory, submission, store::Redundancy::two_copies);
+    check.secure_rhs();
+    input = check.input();
+  });
+  if (!secured) return secured.error();
+  return input;
+}
+
 Status secure_model(store::Store& store, const Directory& directory, const Submission& submission) {
   return capture(
       [&] { InputCheck(store, directory, submission, store::Redundancy::full).secure_own_model(); });

@@ -32,6 +32,9 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
                                  const Submission& submission, const pb::StoredMatrix& shared,
                                  store::Redundancy redundancy);
 
+// Only b.
+Result<StoredInput> secure_rhs(store::Store& store, const Directory& directory, const Submission& submission);
+
 // Only the file of the submission's model.
 Status secure_model(store::Store& store, const Directory& directory, const Submission& submission);
 

@@ -5,6 +5,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/coordinator.hpp"
+#include "job/coordinator/remembered_blocks.hpp"
 #include "matrix/models/models.hpp"
 
 namespace farsolve::node {
@@ -29,11 +30,15 @@ bool has_yet_to_begin(const pb::Job& job) {
   return job.state() == pb::QUEUED && job.attempts().empty() && job.retries() == 0;
 }
 
+bool is_large(const pb::Job& job, const std::vector<Member>& workers, const Settings& settings) {
+  return job.n() / kLargeOverLowRank >= settings.low_rank_from_n &&
+         std::ranges::count(workers, true, &Member::live) >= kWorkersToSpare;
+}
+
 // A large job keeps its coordinator so busy that one pause can depose it, and with it all else that it
 // coordinates (journal/4322). One that has lost two in a row comes back to the role's holder.
 bool would_burden(const pb::Job& job, const std::vector<Member>& workers, const Settings& settings) {
-  return job.n() / kLargeOverLowRank >= settings.low_rank_from_n && job.matrix_of().empty() &&
-         std::ranges::count(workers, true, &Member::live) >= kWorkersToSpare && job.retries() == 0 &&
+  return is_large(job, workers, settings) && job.matrix_of().empty() && job.retries() == 0 &&
          job.recent_coordinators_size() <= 1 &&
          (job.state() == pb::QUEUED || job.reserved_for() == pb::LOW_RANK);
 }
@@ -62,9 +67,10 @@ Status Delegation::coordinate(const control::Admission& admission) {
   if (!job || job->state() == pb::UPLOADING) job = services_.jobs.get(id);
   if (!job) return job.error();
 
+  const std::string predecessor = predecessor_of(job.value());
   const std::optional<Member> earlier = earlier_delegate(job.value());
   const auto chosen =
-      capture([&] { return earlier ? *earlier : host_for(job.value(), admission.allocation); });
+      capture([&] { return earlier ? *earlier : host_for(job.value(), admission.allocation, predecessor); });
   if (!chosen) return chosen.error();
   const Member& worker = chosen.value();
   const auto host = hosts_.try_emplace(control::name_of_entries(job->matrix()), Host{worker}).first;
@@ -94,7 +100,20 @@ Status Delegation::coordinate(const control::Admission& admission) {
   const Status outcome =
       job::coordinate(services_, id, admission.allocation, [this] { members_.stand_aside(); });
   after_run_(id);
+  prepare_for_load_cases(id);
   return outcome;
+}
+
+void Delegation::prepare_for_load_cases(const std::string& job_id) {
+  scope_.spawn([this, job_id] {
+    std::ignore = capture([&] {
+      if (std::ssize(members_.workers()) < kWorkersToSpare) return;
+      const pb::Job job = services_.jobs.recall(job_id).value();
+      if (job.state() == pb::SOLVED && job.reserved_for() == pb::LOW_RANK && !job.matrix().has_computed() &&
+          is_large(job, members_.workers(), services_.settings))
+        job::remember_blocks(services_, job);
+    });
+  });
 }
 
 // The death of the role's holder need not disturb a job that it had given to another.
@@ -110,7 +129,17 @@ std::optional<Member> Delegation::earlier_delegate(const pb::Job& job) {
   return std::nullopt;
 }
 
-Member Delegation::host_for(const pb::Job& job, const control::Allocation& allocation) {
+// Whoever coordinated the low-rank solve of a large load case's matrix. Only its site has the factors ready
+// for triangular solves, and another would take longer to fetch them than all the solves take.
+std::string Delegation::predecessor_of(const pb::Job& job) const {
+  if (job.affinity().factored_by() != pb::LOW_RANK || !is_large(job, members_.workers(), services_.settings))
+    return {};
+  const auto lender = services_.jobs.recall(job.matrix_of());
+  return lender ? lender->coordinator() : "";
+}
+
+Member Delegation::host_for(const pb::Job& job, const control::Allocation& allocation,
+                            const std::string& predecessor) {
   const Member& self = members_.self();
   for (const std::string matrix = control::name_of_entries(job.matrix()); hosts_.contains(matrix);) {
     Host& host = hosts_.at(matrix);
@@ -121,12 +150,15 @@ Member Delegation::host_for(const pb::Job& job, const control::Allocation& alloc
   }
   const bool may_delegate = has_yet_to_begin(job) || !is_able(self, job) ||
                             would_burden(job, members_.workers(), services_.settings);
-  return may_delegate ? choose(job, allocation) : self;
+  return may_delegate ? choose(job, allocation, predecessor) : self;
 }
 
-Member Delegation::choose(const pb::Job& job, const control::Allocation& allocation) const {
+Member Delegation::choose(const pb::Job& job, const control::Allocation& allocation,
+                          const std::string& predecessor) const {
   const bool must_delegate = !is_able(members_.self(), job);
   std::vector<Member> able = sparing_voters(members_.workers());
+  const auto known = std::ranges::find(able, predecessor, &Member::name);
+  const std::string site = known != able.end() ? known->site : job.matrix().kept_at_site();
   std::erase_if(able, [&](const Member& worker) {
     return !worker.live || (worker.draining && !must_delegate) || !is_able(worker, job);
   });
@@ -137,7 +169,6 @@ Member Delegation::choose(const pb::Job& job, const control::Allocation& allocat
     if (solver != able.end()) return *solver;
   }
   // The links to the other sites are slow, and the factors gather near their coordinator.
-  const std::string& site = job.matrix().kept_at_site();
   const bool has_site = std::ranges::count(able, site, &Member::site) > 0;
   if (has_site) std::erase_if(able, [&](const Member& worker) { return worker.site != site; });
   const bool is_burden = would_burden(job, members_.workers(), services_.settings);
@@ -150,8 +181,8 @@ Member Delegation::choose(const pb::Job& job, const control::Allocation& allocat
   if (able.empty() || !(pays || must_delegate)) return members_.self();
   std::ranges::rotate(able, able.begin() + services_.runtime.random() % able.size());
   return std::ranges::min(able, {}, [&](const Member& worker) {
-    return std::pair(jobs_.contains(worker.name) ? jobs_.at(worker.name) : 0,
-                     std::ranges::count(allocation.low_rank.team(), worker.name));
+    return std::tuple(jobs_.contains(worker.name) ? jobs_.at(worker.name) : 0, worker.name != predecessor,
+                      std::ranges::count(allocation.low_rank.team(), worker.name));
   });
 }
 
@@ -201,6 +232,7 @@ bool Delegation::report(const pb::Coordinate& request) {
       task->changed.notify();
       if (task->superseded) return;
       after_run_(id);
+      prepare_for_load_cases(id);
       if (const auto job = services_.jobs.recall(id); !job || !control::has_ended(job->state()))
         std::ignore = services_.jobs.report_survival(id, members_.self().name);
     });

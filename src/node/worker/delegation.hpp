@@ -13,8 +13,8 @@ namespace farsolve::node {
 
 // Spreads the coordination of jobs over the workers, since one core cannot order, poll and refine for several
 // large ones. The holder of the role coordinates one itself, and appoints a *delegate* for each that starts
-// beside it. A small job goes to the worker that solves it. A job whose delegate fails comes back to the
-// holder.
+// beside it. A small job goes to the worker that solves it, and a large load case to the site of its factors.
+// A job whose delegate fails comes back to the holder.
 //
 // The invariant: all the jobs that a holder has on one matrix are with one worker, where they take turns.
 // Two coordinators would take the factors from each other for ever. One in every worker.
@@ -43,13 +43,16 @@ class Delegation {
     bool is_closing = false;  // a job waits that must come to the holder
   };
 
-  Member host_for(const pb::Job& job, const control::Allocation& allocation);
-  Member choose(const pb::Job& job, const control::Allocation& allocation) const;
+  std::string predecessor_of(const pb::Job& job) const;
+  Member host_for(const pb::Job& job, const control::Allocation& allocation, const std::string& predecessor);
+  Member choose(const pb::Job& job, const control::Allocation& allocation,
+                const std::string& predecessor) const;
   void see_through(const control::Admission& admission, const Member& delegate);
   void await_ending(pb::Coordinate request, const Member& delegate);
   std::optional<Member> earlier_delegate(const pb::Job& job);
   bool report(const pb::Coordinate& request);
   Status act_as_delegate(const pb::Coordinate& request, Task& task);
+  void prepare_for_load_cases(const std::string& job_id);
   void supersede(const std::string& job_id);
 
   const job::Services services_;

@@ -31,7 +31,8 @@ constexpr double kZerosAreRight = 1e-11;
 // Of an exact pass, over a near one with the same iterate.
 constexpr double kMostSurprise = 1.1;
 // With exact passes alone, most right-hand sides end under this. One that near passes leave above it goes on.
-constexpr double kUsualError = 4 * kEpsilon;
+// It is the worst row's rounding, which grows with the number of rows and of their terms (journal/4885).
+double usual_error(std::size_t n) { return (n <= 100'000 ? 4 : 6) * kEpsilon; }
 
 bool has_few_digits(double accuracy_of_copy) { return kBeyondCopy * accuracy_of_copy > kFirstResidual; }
 
@@ -146,7 +147,7 @@ bool Refinement<E>::is_time_for_exact_pass(std::span<Refinement* const> active) 
 template <Entry E>
 bool Refinement<E>::was_misled(const Errors& exactly) const {
   const double error = exactly.unguarded;
-  return is_rhs() && best_is_near_ && !(error <= kUsualError) &&
+  return is_rhs() && best_is_near_ && !(error <= usual_error(trial_.c.size())) &&
          (error <= goal_.tolerable || !(error <= best().errors.unguarded / 2));
 }
 
@@ -155,7 +156,7 @@ void Refinement<E>::confirm(Measurement<E> measurement, const Tools<E>& tools) {
   const Errors &exactly = measurement.errors, &nearly = best().errors;
   const bool is_as_good =
       is_acceptable(exactly, tools.gate)
-          ? exactly.unguarded <= std::max(kUsualError, nearly.unguarded * kMostSurprise)
+          ? exactly.unguarded <= std::max(usual_error(trial_.c.size()), nearly.unguarded * kMostSurprise)
           : !is_acceptable(nearly, tools.gate) &&
                 std::abs(std::log(exactly.residual / nearly.residual)) <= std::log(kMostSurprise);
   if (is_as_good) {

@@ -260,13 +260,19 @@ Inventory take_inventory(Peers& peers, const std::string& bucket, const Inventor
   std::optional<Inventory> early;
   const auto suffice = [&](Reports reports) {
     Inventory found{result.cluster_map};
-    offload(Lane::io, [&] { add_up(bucket, std::move(reports), found); });
+    offload(Lane::io, [&] {
+      for (auto& [worker, report] : reports) {
+        if (options.copies_may_suffice) report.clear_series();
+      }
+      add_up(bucket, std::move(reports), found);
+    });
     if (options.suffices(found)) early = std::move(found);
     return early.has_value();
   };
   Reports open = options.suffices ? peers.ask_until<pb::StoreReport>(workers, request, options.wait, suffice)
                                   : peers.ask<pb::StoreReport>(workers, request, options.wait);
   if (early) return probe("store.inventory_passed_the_silent"), std::move(*early);
+  if (options.copies_may_suffice && suffice(open)) return std::move(*early);
   for (const auto& [worker, report] : open) {
     result.answered.insert(worker);
     result.marks[worker] = report.mark();

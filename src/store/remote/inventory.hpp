@@ -28,6 +28,9 @@ struct InventoryOptions {
   Index digest_budget = 50'000;  // over all workers, in the first round
   // Is shown what most workers have, while others are silent. If it returns true, that is the result.
   std::function<bool(const Inventory&)> suffices = {};
+  // If whole copies suffice, the result has no fragments. Of a large matrix, those take most of the time to
+  // add up.
+  bool copies_may_suffice = false;
 };
 
 Inventory take_inventory(Peers& peers, const std::string& bucket, const InventoryOptions& options);

@@ -1,5 +1,6 @@
 #include "tests/simulation/auditors/rounds_replay.hpp"
 
+#include "lu/skeleton/packed_rows.hpp"
 #include "lu/skeleton/sweeps.hpp"
 #include "tests/simulation/expect.hpp"
 
@@ -74,14 +75,16 @@ Buffer swept(Dtype dtype, const Plan& plan, std::span<const skeleton::GroupFacto
     back_starts.push_back(back_starts.back() + footprint.rows(request.forward()));
   }
   const auto sweep_in = [&]<class T>(T) {
-    const numeric::Matrix<T> sent(asked.payload, sent_starts.back(), request.rhs_count());
+    const std::vector<double> errors(request.errors().begin(), request.errors().end());
+    const auto sent =
+        lu::skeleton::unpack_rows<T>(asked.payload, sent_starts.back(), request.rhs_count(), !errors.empty());
     const numeric::Matrix<T> back(back_starts.back(), sent.cols);
     for (std::size_t i = 0; i < groups.size(); ++i) {
       lu::skeleton::sweep_group<T>(groups[i], request.adjoint() ? numeric::Op::adjoint : numeric::Op::plain,
                                    sweep, sent.row_range(sent_starts[i], sent_starts[i + 1]),
                                    back.row_range(back_starts[i], back_starts[i + 1]));
     }
-    return back.buffer();
+    return lu::skeleton::pack_rows<T>(back, errors);
   };
   return job::with_entry(
       dtype, [&]<class E>(E) { return with_rough_scalar<E>(plan.level(0).options.tiles, sweep_in); });

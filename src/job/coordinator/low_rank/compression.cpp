@@ -182,7 +182,22 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, bool needed
         100 * double(evaluated) / double(tiling.n() * tiling.n()));
   }
   place_fine_copy(tiling);
+  hear_late_holders();
   return std::nullopt;
+}
+
+// Or each worker that was paused at the roll call would leave a patch with one holder, for the whole epoch.
+void Compression::hear_late_holders() {
+  for (WorkerId worker = 0; fine_layout_ && worker < worker_group_.size(); ++worker) {
+    if (!worker_group_.was_late(worker)) continue;
+    scope_.spawn([this, worker] {
+      std::ignore = capture([&] {
+        worker_group_.await_answer_of(worker);
+        const wire::LowRankSurvivingState& held = worker_group_.surviving()[worker].low_rank();
+        if (recovered_.is_analysis_of(held)) add_late_holder(*fine_layout_, worker, held);
+      });
+    });
+  }
 }
 
 Holders Compression::likely_holders(Index blocks) const {

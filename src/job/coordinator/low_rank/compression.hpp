@@ -52,6 +52,7 @@ class Compression {
   void make_strip(const Tiling& tiling, Index strip, WorkerId holder, WorkerId compressor);
   void hedge_late_strips(const Tiling& tiling);
   void note(Index strip, const wire::MadeStrip& made);
+  void hear_late_holders();
   void place_fine_copy(const Tiling& tiling);
 
   const Services& services_;

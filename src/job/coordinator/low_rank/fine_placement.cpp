@@ -110,4 +110,14 @@ std::optional<FineLayout> surviving_fine_layout(std::span<const wire::SurvivingS
       ->second;
 }
 
+void add_late_holder(FineLayout& layout, WorkerId worker, const wire::LowRankSurvivingState& held) {
+  if (held.patches().empty() ||
+      FineLayout::decode(held.fine_layout(), std::ssize(layout.row_group), 0).digest() != layout.digest())
+    return;
+  validate(all_below(held.patches(), layout.patches()), "a patch is in its layout");
+  for (const Index patch : held.patches()) {
+    if (std::ranges::count(layout.holders[patch], worker) == 0) layout.holders[patch].push_back(worker);
+  }
+}
+
 }  // namespace farsolve::job::low_rank

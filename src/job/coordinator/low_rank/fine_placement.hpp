@@ -26,5 +26,8 @@ void deal_patches(std::span<const lu::WorkerSlot> worker_slots, const Holders& s
 // The layout of which the workers have most patches, with those holders.
 std::optional<FineLayout> surviving_fine_layout(std::span<const wire::SurvivingState> surviving,
                                                 std::span<const WorkerId> with_analysis, Index blocks);
+// For a worker that has the analysis, and was not heard in time for that. It becomes the last holder of each
+// of its patches.
+void add_late_holder(FineLayout& layout, WorkerId worker, const wire::LowRankSurvivingState& held);
 
 }  // namespace farsolve::job::low_rank

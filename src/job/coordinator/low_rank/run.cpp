@@ -176,6 +176,7 @@ EpochRun::Ending Run::factor_on_team() {
   team_ = std::move(team);
   factors_.emplace(worker_group_.peers(), job_journal_.epoch(), *team_, plan(), *carried_.analysis, history_,
                    accuracy_of(job_journal_.attempt()));
+  factors_->pack_if_it_pays(services_.directory, services_.settings);
   update_progress();
   log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
              double(job_journal_.attempt().compressed_bytes()) / 1e6, job_journal_.job().progress().workers(),
@@ -433,6 +434,10 @@ EpochRun::Ending Run::refine() {
   if (const auto& layout = compression_.fine_layout()) {
     *common.mutable_fine_layout() = layout->encode();
     fine.emplace(worker_group_.peers(), job_journal_.epoch(), *layout, *carried_.analysis);
+    if (job_journal_.job().rhs_count() == 1 &&
+        worker_group_.paused_share() >= services_.settings.least_paused_share)
+      fine->ask_twice();
+    if (borrows()) fine->go_on_after_loss();
     if (needs_fine_copy) fine->fail_on_loss(Seconds(kTimeoutsToBlame * services_.settings.failure_timeout_s));
   }
   std::set<WorkerId> sweepers = holders_of(*team_);

@@ -13,25 +13,34 @@ using numeric::View;
 
 // A patch that is being filled, or whose only holder is paused, is worth waiting for, but not for ever.
 constexpr Seconds kLongestWait{30};
+// In a row. A patch may have been dropped for want of memory, and each failure wastes a step's solve.
+constexpr Index kMostFailures = 4;
 constexpr Seconds kBetweenPings{0.1}, kSilent{0.04};
 // The next product usually follows within so many pings.
 constexpr Index kPingsAfterProduct = 10;
 
 }  // namespace
 
-// Helpers begin with different holders, and so share them.
-DistributedCopy::DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis,
-                                 Index lane, Index turn)
-    : peers_(peers),
-      epoch_(epoch),
-      layout_(std::move(layout)),
-      analysis_(analysis),
-      lane_(lane),
-      turn_(turn) {
+DistributedCopy::DistributedCopy(Peers& peers, Epoch epoch, const FineLayout& layout,
+                                 const Analysis& analysis, Index lane, Index turn)
+    : peers_(peers), epoch_(epoch), layout_(layout), analysis_(analysis), lane_(lane), turn_(turn) {
   validate(!layout_.holders.empty(), "patches have holders");
-  for (std::vector<WorkerId>& holders : layout_.holders) {
-    if (!holders.empty()) std::ranges::rotate(holders, holders.begin() + turn % std::ssize(holders));
+}
+
+// Helpers begin with different holders, and so share them.
+Holders DistributedCopy::holders_in_turn() const {
+  Holders all = layout_.holders;
+  for (std::vector<WorkerId>& holders : all) {
+    if (!holders.empty()) std::ranges::rotate(holders, holders.begin() + turn_ % std::ssize(holders));
   }
+  return all;
+}
+
+bool DistributedCopy::has_lost_patch() const {
+  return std::ranges::any_of(layout_.holders, [this](const std::vector<WorkerId>& holders) {
+    return !holders.empty() &&
+           std::ranges::all_of(holders, [this](WorkerId holder) { return peers_.is_lost(holder); });
+  });
 }
 
 template <numeric::Entry E>
@@ -41,7 +50,7 @@ numeric::FineCopy<E> DistributedCopy::as_remote() {
 
 template <numeric::Entry E>
 std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
-  if (failed_) return std::nullopt;
+  if (failures_ >= kMostFailures) return std::nullopt;
   if (const auto turn = preparing_.acquire(); !product_)
     offload(Lane::step, [&] { product_.emplace(analysis_); });
   Matrix<E> x, z;
@@ -53,11 +62,15 @@ std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
   });
   if (!status) {
     if (time_to_blame_) blame_lost_holder(*time_to_blame_);
+    if (can_be_remade_ && has_lost_patch()) {
+      probe("low_rank.lost_patch_ended_epoch");
+      throw Failure({Code::unavailable, "a patch of the fine copy was lost with its holders"});
+    }
     probe("low_rank.went_on_without_fine_copy");
-    if (!std::exchange(failed_, true))
-      spdlog::warn("Refining without the fine copy: {}", status.error().message);
+    if (failures_++ == 0) spdlog::warn("Refining without the fine copy: {}", status.error().message);
     return std::nullopt;
   }
+  failures_ = 0;
   offload(Lane::step, [&] { z = product_->after<E>(op, z); });
   return z;
 }
@@ -104,6 +117,7 @@ std::vector<WorkerId> DistributedCopy::choose_relays(Index count) {
 template <numeric::Entry E>
 void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
   const bool plain = op == Op::plain;
+  const Holders holders = holders_in_turn();
   const Index ins = plain ? layout_.column_groups : layout_.row_groups(), outs = layout_.patches() / ins;
   const auto patch_of = [&](Index in, Index out) {
     return plain ? layout_.patch_at(out, in) : layout_.patch_at(in, out);
@@ -123,7 +137,7 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
   common.set_columns(x.cols);
   common.set_tolerance(layout_.tolerance);
   const std::uint64_t product = this_runtime().random();
-  const auto site_of = [this](Index patch) { return peers_[layout_.holders[patch][0]].site(); };
+  const auto site_of = [&](Index patch) { return peers_[holders[patch][0]].site(); };
   std::map<std::pair<Index, Index>, WorkerId> near_relays;  // by slice and site
   Scope keeping;
   for (Index in = 0; in < ins; ++in) {
@@ -147,7 +161,7 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
       keeping.spawn([=, this] { std::ignore = capture([&] { give(keep, peers_.self()); }); });
     for (Index out = 0; out < outs; ++out) {
       const Index patch = patch_of(in, (out + turn_ / 2) % outs);
-      for (const WorkerId holder : layout_.holders[patch]) {
+      for (const WorkerId holder : holders[patch]) {
         if (peers_.is_near(holder) || !is_fit_to_relay(holder)) continue;
         if (near_relays.try_emplace({in, site_of(patch)}, holder).second) keep.add_pass_on_to(holder);
       }
@@ -167,15 +181,18 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
     for (Index in = 0; wire::SumPatches::Term & term : *request.mutable_terms()) {
       const Index patch = patch_of(in, out);
       term.mutable_request()->set_patch(patch);
-      assign(term.mutable_holders(), layout_.holders[patch]);
+      assign(term.mutable_holders(), holders[patch]);
       if (!term.holders().empty() && near_relays.contains({in, site_of(patch)}))
         term.mutable_request()->set_near_relay(near_relays.at({in, site_of(patch)}));
       ++in;
     }
     const auto ask = [&](WorkerId adder) { return peers_.call<wire::Done>(adder, request)->payload; };
-    const auto& adders =
-        layout_.holders[patch_of((out + turn_ / 2 + peers_[peers_.self()].site()) % ins, out)];
-    const Buffer sum = peers_.ask_any(adders, patience, ask).value();
+    const auto& adders = holders[patch_of((out + turn_ / 2 + peers_[peers_.self()].site()) % ins, out)];
+    std::vector<Candidate> candidates;
+    for (const WorkerId adder : adders)
+      candidates.push_back({adder, is_alone_ && candidates.size() == 1 ? kAtOnce : patience});
+    const Buffer sum =
+        (is_alone_ ? peers_.ask_any(candidates, ask) : peers_.ask_any(adders, patience, ask)).value();
     lateness.note_answer(), relied_on.insert(adders[0]);
     offload(Lane::step, [&] { vectors.add_to<E>(z, sum); });
   };

@@ -7,8 +7,9 @@
 
 namespace farsolve::job::low_rank {
 
-// The fine copy, which lies in patches on a worker group, as a worker that refines uses it. Once a patch
-// cannot be had, it gives nothing more.
+// The fine copy, which lies in patches on a worker group, as a worker that refines uses it. A product
+// that fails gives nothing, and the next is tried again, a few times. But if a patch has lost all its
+// holders, it throws Failure: the next epoch makes that patch again, which takes less than iterating on A.
 //
 // The caller sends x once and receives the result once. It gives each slice of x to a *relay* in its own
 // site, which passes it on to one holder in each other site. So it is there when the others fetch it, and a
@@ -17,13 +18,18 @@ namespace farsolve::job::low_rank {
 // first is silent or late (journal/4362).
 class DistributedCopy {
  public:
-  // The analysis must outlive it.
-  DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis, Index lane = 0,
-                  Index turn = 0);
+  // The layout and the analysis must outlive it. Patches may gain holders meanwhile.
+  DistributedCopy(Peers& peers, Epoch epoch, const FineLayout& layout, const Analysis& analysis,
+                  Index lane = 0, Index turn = 0);
 
   // A product that fails then throws Failure, if a holder turns out to be lost within that time. So the epoch
   // ends, and the next one replaces the patch.
   void fail_on_loss(Seconds within) { time_to_blame_ = within; }
+
+  // If no helper multiplies too: each slice of the result is asked of two adders at once.
+  void ask_twice() { is_alone_ = true; }
+  // For a copy of another matrix than the job's, which cannot be made again.
+  void go_on_after_loss() { can_be_remade_ = false; }
 
   // This must outlive it.
   template <numeric::Entry E>
@@ -35,19 +41,22 @@ class DistributedCopy {
   template <numeric::Entry E>
   void add_tiled_product(numeric::Op op, numeric::View<const E> x, numeric::View<E> z);
   void blame_lost_holder(Seconds within);
+  bool has_lost_patch() const;
+  Holders holders_in_turn() const;
   std::vector<WorkerId> choose_relays(Index count);
   bool is_fit_to_relay(WorkerId worker) const;
   void watch(std::set<WorkerId> workers);
 
   Peers& peers_;
   const Epoch epoch_;
-  FineLayout layout_;
+  const FineLayout& layout_;
   const Analysis& analysis_;
   const Index lane_, turn_;
   std::optional<TiledProduct> product_;
   Semaphore preparing_{1};
   std::optional<Seconds> time_to_blame_;
-  bool failed_ = false;
+  bool can_be_remade_ = true, is_alone_ = false;
+  Index failures_ = 0;  // in a row
   Scope watching_;
 };
 

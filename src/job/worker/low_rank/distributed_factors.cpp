@@ -4,6 +4,8 @@
 
 #include "core/median.hpp"
 #include "core/probe.hpp"
+#include "job/worker/low_rank/short_work.hpp"
+#include "lu/skeleton/packed_rows.hpp"
 #include "numeric/low_rank/signs.hpp"
 
 namespace farsolve::job::low_rank {
@@ -24,12 +26,12 @@ constexpr double kMarginForTwin = 0.25;
 // If all holders are busy, that only adds to their work. So each solve earns one such request, up to these,
 // and a twin that was first costs none.
 constexpr Index kMostSpareRequests = 4;
-// To copy fewer takes less time than to pass the work to a thread.
-constexpr Index kMostEntriesOnLoop = 1 << 19;
-
-void run_for_entries(Index entries, const std::function<void()>& work) {
-  entries <= kMostEntriesOnLoop ? work() : offload(Lane::step, work);
-}
+// Of the root's solution over its load. Beyond this there are motions so soft that the corrector takes them
+// out of a load, and rounding would put them back.
+constexpr double kMostGrowthIfPacked = 1e4;
+// Of the order from which matrices are compressed. Packing smaller ones' rows saves no time worth its
+// rounding.
+constexpr Index kLargeOverLowRank = 8;
 
 std::vector<WorkerId> sweepers_of(const Slab& slab) {
   std::vector<WorkerId> holders = slab.holders;
@@ -66,6 +68,13 @@ DistributedFactors::DistributedFactors(Peers& peers, Epoch epoch, const Team& te
       }
     }
   }
+}
+
+// Ties and penalties would magnify the rounding.
+void DistributedFactors::pack_if_it_pays(const Directory& directory, const Settings& settings) {
+  packs_ = rounds_ && directory.may_write(Feature::packed_sweeps) && !accuracy_.is_fp64() &&
+           !analysis_.ties<double>(false) &&
+           analysis_.tiling.n() / kLargeOverLowRank >= settings.low_rank_from_n;
 }
 
 void DistributedFactors::share_holders(Index turn) { turn_ = turn, patience_ = kPatienceInQueue; }
@@ -107,9 +116,18 @@ Matrix<E> DistributedFactors::solve(Op op, View<const E> b) {
   spare_requests_ = std::min(spare_requests_ + 1, kMostSpareRequests);
   return with_rough_scalar<E>(accuracy_, [&]<class T>(T) {
     Matrix<T> y;
-    side_by_side([this] { learn_footprints(); },
-                 [&] { offload(Lane::step, [&] { y = analysis_.to_positions<E, T>(op, b); }); });
-    solve_level<T>(0, op, y);
+    Errors errors;
+    const auto load = [&](bool packed) {
+      offload(Lane::step, [&] {
+        y = analysis_.to_positions<E, T>(op, b);
+        errors = packed ? lu::skeleton::allowed_errors<T>(y, accuracy_.tolerance) : Errors();
+      });
+    };
+    side_by_side([this] { learn_footprints(); }, [&] { load(packs_); });
+    if (!solve_level<T>(0, op, y, errors)) {
+      probe("rounds.solved_again_unpacked");
+      load(false), solve_level<T>(0, op, y, errors);
+    }
     leave_slow_holders();
     Matrix<E> x;
     offload(Lane::step, [&] { x = analysis_.from_positions<E, T>(op, y); });
@@ -117,17 +135,26 @@ Matrix<E> DistributedFactors::solve(Op op, View<const E> b) {
   });
 }
 
+// Returns false, half-way, if the rows should not have been packed.
 template <numeric::Scalar T>
-void DistributedFactors::solve_level(Index level, Op op, View<T> y) {
-  if (level == std::ssize(levels_)) return solve_root<T>(op, y);
+bool DistributedFactors::solve_level(Index level, Op op, View<T> y, const Errors& errors) {
+  if (level == std::ssize(levels_)) {
+    solve_root<T>(op, y);
+    if (errors.empty()) return true;
+    const Errors of_solution = lu::skeleton::allowed_errors<T>(y, accuracy_.tolerance);
+    return std::ranges::equal(of_solution, errors, [](double after, double before) {
+      return after <= kMostGrowthIfPacked * before;
+    });
+  }
   const lu::skeleton::Merger& merger = rounds_->merger(level);
-  for (const Round& round : levels_[level]) sweep_round<T>(round, op, Sweep::forward, y);
+  for (const Round& round : levels_[level]) sweep_round<T>(round, op, Sweep::forward, y, errors);
   Matrix<T> next;
   run_for_entries(y.rows * y.cols, [&] { next = merger.ascend<T>(rounds_->level(level), y); });
-  solve_level<T>(level + 1, op, next);
+  if (!solve_level<T>(level + 1, op, next, errors)) return false;
   run_for_entries(y.rows * y.cols, [&] { merger.descend<T>(rounds_->level(level), next, y); });
   for (const Round& round : std::views::reverse(levels_[level]))
-    sweep_round<T>(round, op, Sweep::backward, y);
+    sweep_round<T>(round, op, Sweep::backward, y, errors);
+  return true;
 }
 
 bool DistributedFactors::is_negative() {
@@ -187,7 +214,8 @@ void DistributedFactors::learn_footprints() {
 
 // What comes back is added in the order of the shelves, so that the bits do not depend on who is quickest.
 template <numeric::Scalar T>
-void DistributedFactors::sweep_round(const Round& round, Op op, Sweep sweep, View<T> y) {
+void DistributedFactors::sweep_round(const Round& round, Op op, Sweep sweep, View<T> y,
+                                     const Errors& errors) {
   struct Visit {
     wire::SweepGroups request;
     std::vector<const lu::skeleton::Footprint*> groups = {};
@@ -200,6 +228,7 @@ void DistributedFactors::sweep_round(const Round& round, Op op, Sweep sweep, Vie
     visit.request.set_adjoint(op == Op::adjoint);
     visit.request.set_forward(sweep == Sweep::forward);
     visit.request.set_rhs_count(y.cols);
+    assign(visit.request.mutable_errors(), errors);
     for (const Index number : groups) visit.groups.push_back(&footprints_[number]);
     entries += rows_in(visit.groups, true) * y.cols;
   }
@@ -209,14 +238,16 @@ void DistributedFactors::sweep_round(const Round& round, Op op, Sweep sweep, Vie
   Signal half_are_back;
   for_each_index(std::ssize(visits), std::ssize(visits), [&](Index i) {
     Visit& visit = visits[i];
-    Matrix<T> sent;
-    run_for_entries(entries, [&] { sent = lu::skeleton::rows_to_send<T>(visit.groups, sweep, y); });
+    Buffer sent;
+    run_for_entries(entries, [&] {
+      sent = lu::skeleton::pack_rows<T>(lu::skeleton::rows_to_send<T>(visit.groups, sweep, y), errors);
+    });
     ShelfPace& pace = paces_[visit.request.shelf()];
     const Instant began = now();
     const std::vector<WorkerId>& holders = team_.shelves[visit.request.shelf()];
     const Index turn = turn_ + pace.changes;
     const auto ask_first = [&](Index whom) {
-      visit.back = ask(holders, whom, visit.request, sent.buffer(), "rounds.twin_shelf_was_first");
+      visit.back = ask(holders, whom, visit.request, sent, "rounds.twin_shelf_was_first");
     };
     const auto ask_twin_if_late = [&] {
       half_are_back.wait([&] { return late_at.has_value(); });
@@ -234,7 +265,11 @@ void DistributedFactors::sweep_round(const Round& round, Op op, Sweep sweep, Vie
     if (turn == turn_ + pace.changes) pace.waited += now() - began;
   }).value();
   run_for_entries(entries, [&] {
-    for (const Visit& visit : visits) lu::skeleton::take_back<T>(visit.groups, sweep, visit.back, y);
+    for (const Visit& visit : visits) {
+      const Index rows = rows_in(visit.groups, !lu::skeleton::sends_halo(sweep));
+      const Matrix<T> back = lu::skeleton::unpack_rows<T>(visit.back, rows, y.cols, !errors.empty());
+      lu::skeleton::take_back<T>(visit.groups, sweep, back.buffer(), y);
+    }
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/directory.hpp"
 #include "job/protocol/rounds_wire.hpp"
 #include "lu/skeleton/sweeps.hpp"
 #include "numeric/system/remote_system.hpp"
@@ -17,6 +18,9 @@ class DistributedFactors {
   // For one of many helpers, whose sweeps queue at the holders. Every other `turn` goes to the twins.
   void share_holders(Index turn);
 
+  // See lu/skeleton/packed_rows.hpp.
+  void pack_if_it_pays(const Directory& directory, const Settings& settings);
+
   // It cannot multiply yet. This must outlive it.
   template <numeric::Entry E>
   numeric::RemoteSystem<E> as_remote();
@@ -27,15 +31,16 @@ class DistributedFactors {
 
  private:
   using Round = std::map<Index, std::vector<Index>>;  // the groups of each shelf, by their numbers
+  using Errors = std::vector<double>;                 // see pack_rows()
   struct ShelfPace {
     Seconds waited{};   // in this solve
     Index changes = 0;  // of its first holder
   };
 
   template <numeric::Scalar T>
-  void solve_level(Index level, numeric::Op op, numeric::View<T> y);
+  bool solve_level(Index level, numeric::Op op, numeric::View<T> y, const Errors& errors);
   template <numeric::Scalar T>
-  void sweep_round(const Round& round, numeric::Op op, Sweep sweep, numeric::View<T> y);
+  void sweep_round(const Round& round, numeric::Op op, Sweep sweep, numeric::View<T> y, const Errors& errors);
   template <numeric::Scalar T>
   void solve_root(numeric::Op op, numeric::View<T> y);
   template <numeric::Scalar T>
@@ -60,6 +65,7 @@ class DistributedFactors {
   Semaphore learning_{1};
   Index turn_ = 0;
   Patience patience_;
+  bool packs_ = false;
   Index solves_ = 0;
   Index spare_requests_ = 0;  // to the twins of late shelves
 };

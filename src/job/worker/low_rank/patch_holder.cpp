@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "job/passes/broadcast.hpp"
+#include "job/worker/low_rank/product_relay.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 
 namespace farsolve::job::low_rank {
@@ -77,12 +78,21 @@ std::shared_ptr<const Patch> PatchHolder::find(const wire::MultiplyPatch& reques
   throw Failure(error(Code::not_found, "{} lacks patch {}", peers_[peers_.self()].name(), number));
 }
 
+bool PatchHolder::has_few_callers() const {
+  std::set<std::pair<WorkerId, Index>> lanes;
+  for (const auto& [key, latest] : latest_) lanes.emplace(std::get<0>(key), std::get<1>(key));
+  return std::ssize(lanes) <= kFewCallers;
+}
+
 Buffer PatchHolder::fetch_slice(const wire::MultiplyPatch& request) {
   const Patience patience = patience_for(request.columns());
   // The near relay answers pings while it waits for one that is paused.
   std::vector<Candidate> sources{{request.relay(), {patience.quiet, kTimeToCross + 2 * patience.quiet}},
                                  {request.slice().caller(), patience}};
-  if (request.has_near_relay()) sources.insert(sources.begin(), {request.near_relay(), patience});
+  if (request.has_near_relay()) {
+    if (has_few_callers()) sources[0].after = kAtOnce;
+    sources.insert(sources.begin(), {request.near_relay(), patience});
+  }
   for (const Candidate& source : sources)
     validate(is_below(source.worker, peers_.size()), "a slice is with peers");
   wire::GetSlice wanted;

@@ -36,6 +36,7 @@ class PatchHolder {
 
   Buffer multiply_in_batch(const std::shared_ptr<const Patch>& patch, const wire::MultiplyPatch& request);
   std::shared_ptr<const Patch> find(const wire::MultiplyPatch& request);
+  bool has_few_callers() const;
   Buffer fetch_slice(const wire::MultiplyPatch& request);
   template <numeric::Entry E>
   std::vector<Buffer> multiply(const Patch& patch, bool adjoint, const Batch& batch, double tolerance) const;

@@ -13,8 +13,6 @@ constexpr Seconds kTimeToArrive{1};
 // With a holder that answers pings: so many times what half of the terms took in the last sum.
 constexpr double kLateFactor = 2;
 constexpr Seconds kFirstWait{0.5};
-// So few leave the holders idle most of the time, so two holders of a patch are asked at once.
-constexpr std::size_t kFewCallers = 2;
 
 }  // namespace
 
@@ -66,7 +64,7 @@ Buffer ProductRelay::ask(const wire::SumPatches::Term& term, Seconds longest) {
   };
   std::vector<Candidate> candidates;
   for (const WorkerId holder : holders) {
-    const bool is_eager = candidates.size() == 1 && callers_.size() <= kFewCallers;
+    const bool is_eager = candidates.size() == 1 && std::ssize(callers_) <= kFewCallers;
     candidates.push_back(
         {holder, is_eager ? kAtOnce : Patience{patience_for(request.columns()).quiet, longest}});
   }

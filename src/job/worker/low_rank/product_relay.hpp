@@ -6,6 +6,9 @@
 
 namespace farsolve::job::low_rank {
 
+// So few leave the workers idle most of the time. Their products then take two ways at once, at each hop.
+inline constexpr Index kFewCallers = 2;
+
 // What any worker does for the caller of a product with the fine copy: it hands out slices of x, and adds up
 // patches' products. Calls wait in a fiber, and throw Failure.
 class ProductRelay {

@@ -196,6 +196,7 @@ With<wire::Numbers> Session::solve(const wire::SolveColumns& request, const Buff
     history_.emplace(factors_->ring_origin, std::span(request.history().data(), request.history_size()));
     solver_.reset(new DistributedFactors(finished_factors(*history_)));
     solver_->share_holders(peers_.self());
+    solver_->pack_if_it_pays(services_.directory, services_.settings);
   }
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     const auto b = unpack_columns<E>({request.numbers(), loads}, factors_->tiling().n(), request.columns());
@@ -224,13 +225,14 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   const History history(factors_->ring_origin,
                         {request.history().data(), std::size_t(request.history_size())});
   DistributedFactors factors = finished_factors(history);
+  FineLayout layout;
   std::optional<DistributedCopy> fine;
   if (request.has_fine_layout()) {
-    fine.emplace(peers_, epoch(),
-                 FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size()),
-                 *factors_->analysis, request.lane(), request.turn());
+    layout = FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size());
+    fine.emplace(peers_, epoch(), layout, *factors_->analysis, request.lane(), request.turn());
   }
   factors.share_holders(request.turn());
+  factors.pack_if_it_pays(services_.directory, services_.settings);
   const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());
   Buffer start = fetch_iterates(peers_, epoch(), rhs_range, earlier);
   if (start.empty()) start = saved_iterates(services_, job, factors_->attempt.factors(), rhs_range);

@@ -1,6 +1,8 @@
 #include "job/worker/low_rank/shelf_holder.hpp"
 
 #include "core/probe.hpp"
+#include "job/worker/low_rank/short_work.hpp"
+#include "lu/skeleton/packed_rows.hpp"
 #include "numeric/low_rank/signs.hpp"
 
 namespace farsolve::job::low_rank {
@@ -100,7 +102,11 @@ Buffer ShelfHolder::sweep(const std::vector<const Group*>& groups, const wire::S
     sent_starts.push_back(sent_starts.back() + group->footprint.rows(lu::skeleton::sends_halo(sweep)));
     back_starts.push_back(back_starts.back() + group->footprint.rows(!lu::skeleton::sends_halo(sweep)));
   }
-  const numeric::Matrix<T> sent(rows, sent_starts.back(), request.rhs_count());
+  const std::span<const double> errors(request.errors().data(), request.errors_size());
+  numeric::Matrix<T> sent;
+  run_for_entries(errors.empty() ? 0 : rows.size(), [&] {
+    sent = lu::skeleton::unpack_rows<T>(rows, sent_starts.back(), request.rhs_count(), !errors.empty());
+  });
   const numeric::Matrix<T> back(back_starts.back(), sent.cols);
   const Index threads = std::min(services_.directory.self().threads, std::ssize(groups));
   for_each_index(threads, threads, [&](Index thread) {
@@ -111,7 +117,10 @@ Buffer ShelfHolder::sweep(const std::vector<const Group*>& groups, const wire::S
                                      back.row_range(back_starts[i], back_starts[i + 1]));
     });
   }).value();
-  return back.buffer();
+  Buffer packed;
+  run_for_entries(errors.empty() ? 0 : back.rows * back.cols,
+                  [&] { packed = lu::skeleton::pack_rows<T>(back, errors); });
+  return packed;
 }
 
 bool ShelfHolder::is_negative(const wire::GetSign& request) {

@@ -1,6 +1,4 @@
 // What compressing, and the fine copy, make of workers that are lost or slow.
-#include <gtest/gtest-spi.h>
-
 #include "core/probe.hpp"
 #include "job/worker/low_rank/factors.hpp"
 #include "tests/unit/node/cluster.hpp"
@@ -10,6 +8,12 @@ namespace {
 
 using job::low_rank::Factors;
 using Names = std::vector<std::string>;
+
+template <class Message>
+bool is(const Packet& packet) {
+  const std::uint64_t kind = message_kind<Message>();
+  return packet.header.size() > sizeof kind && std::memcmp(&packet.header[1], &kind, sizeof kind) == 0;
+}
 
 class CompressionFaults : public testing::TestWithParam<int> {
  protected:
@@ -46,6 +50,15 @@ class CompressionFaults : public testing::TestWithParam<int> {
             cluster.once_at(node.name(), [&](Worker& w) { return w.solver().inspect(look), Status(); });
     }
     return names;
+  }
+
+  Names holders_of_a_patch_without(const std::string& worker) {
+    for (Index patch = 0;; ++patch) {
+      const Names holders =
+          those([=](const Factors& factors) { return factors.fine.patches.contains(patch); });
+      require(holders.size() == 2, "some patch has two other holders");
+      if (std::ranges::count(holders, worker) == 0) return holders;
+    }
   }
 
   // Other than the coordinator, while it is in the middle of a strip.
@@ -193,13 +206,8 @@ TEST_P(CompressionFaults, AHolderThatAnswersOnlyPingsHoldsUpNoProduct) {
     for (const std::string& holder :
          those([](const Factors& factors) { return factors.fine.patches.contains(GetParam()); })) {
       cluster.world.links().set_filter([&](const Address& from, const Address& to, Packet& packet) {
-        const auto is = [&](std::uint64_t kind) {
-          return packet.header.size() > sizeof kind &&
-                 std::memcmp(&packet.header[1], &kind, sizeof kind) == 0;
-        };
-        const bool is_held =
-            from != to && to == cluster.world.node(holder).address() &&
-            (is(message_kind<job::wire::SumPatches>()) || is(message_kind<job::wire::MultiplyPatch>()));
+        const bool is_held = from != to && to == cluster.world.node(holder).address() &&
+                             (is<job::wire::SumPatches>(packet) || is<job::wire::MultiplyPatch>(packet));
         return unanswered += is_held, !is_held;
       });
       const pb::Job solved = solve_load_case("without-" + holder);
@@ -236,20 +244,36 @@ TEST_P(CompressionFaults, TheFineCopyServesLaterLoadCasesAndALostPatchIsReplaced
   });
 }
 
-// A known issue (journal/2605).
-TEST_P(CompressionFaults, IsExpectedToFailToTryTheFineCopyAgainAfterOneProductHasFailed) {
+TEST_P(CompressionFaults, APatchThatIsLostDuringRefinementIsMadeAgain) {
+  cluster.run([&] {
+    submit(system);
+    witness = ended().coordinator();
+    const Names holders = holders_of_a_patch_without(witness);
+    cluster.world.links().set_filter([&](const Address&, const Address&, Packet& packet) {
+      if (is<job::wire::SumPatches>(packet) && cluster.world.node(holders[0]).up())
+        for (const std::string& name : holders) cluster.world.node(name).crash();
+      return true;
+    });
+    const pb::Job solved = solve_load_case("second");
+    cluster.world.links().set_filter({});
+    EXPECT_EQ(solved.state(), pb::SOLVED);
+    EXPECT_TRUE(ran("low_rank.replaced_lost_patch"));
+    EXPECT_FALSE(ran("low_rank.went_on_without_fine_copy"));
+  });
+}
+
+TEST_P(CompressionFaults, TheFineCopyIsTriedAgainAfterOneProductHasFailed) {
   cluster.run([&] {
     Index later_sums = 0;
     cluster.world.links().set_filter([&](const Address&, const Address&, Packet& packet) {
-      const std::uint64_t sum = message_kind<job::wire::SumPatches>();
-      if (packet.header.size() > sizeof sum && std::memcmp(&packet.header[1], &sum, sizeof sum) == 0)
+      if (is<job::wire::SumPatches>(packet))
         ran("low_rank.went_on_without_fine_copy") ? void(++later_sums) : void(packet.header[1] ^= 1);
       return true;
     });
     submit(system);
     EXPECT_EQ(ended().state(), pb::SOLVED);
     EXPECT_TRUE(ran("low_rank.went_on_without_fine_copy"));
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(later_sums, 0), "later_sums");
+    EXPECT_GT(later_sums, 0);
     cluster.world.links().set_filter({});
   });
 }
