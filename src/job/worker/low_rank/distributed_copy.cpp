@@ -15,6 +15,8 @@ using numeric::View;
 constexpr Seconds kLongestWait{30};
 // In a row. A patch may have been dropped for want of memory, and each failure wastes a step's solve.
 constexpr Index kMostFailures = 4;
+// A second answer with more takes longer to receive than it is likely to save.
+constexpr Index kMostColumnsTwice = 2;
 constexpr Seconds kBetweenPings{0.1}, kSilent{0.04};
 // The next product usually follows within so many pings.
 constexpr Index kPingsAfterProduct = 10;
@@ -50,7 +52,7 @@ numeric::FineCopy<E> DistributedCopy::as_remote() {
 
 template <numeric::Entry E>
 std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
-  if (failures_ >= kMostFailures) return std::nullopt;
+  if (failures_ >= kMostFailures && !is_needed_) return std::nullopt;
   if (const auto turn = preparing_.acquire(); !product_)
     offload(Lane::step, [&] { product_.emplace(analysis_); });
   Matrix<E> x, z;
@@ -61,29 +63,18 @@ std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
                            z.clipped(0, first, z.rows, kMostFineColumns));
   });
   if (!status) {
-    if (time_to_blame_) blame_lost_holder(*time_to_blame_);
-    if (can_be_remade_ && has_lost_patch()) {
-      probe("low_rank.lost_patch_ended_epoch");
-      throw Failure({Code::unavailable, "a patch of the fine copy was lost with its holders"});
-    }
+    ++failures_;
+    const bool is_first = !std::exchange(failed_, true), is_lost = can_be_remade_ && has_lost_patch();
+    if (is_lost) probe("low_rank.lost_patch_ended_epoch");
+    if (is_needed_ || is_lost)
+      throw Failure(error(Code::unavailable, "the fine copy cannot be had: {}", status.error().message));
     probe("low_rank.went_on_without_fine_copy");
-    if (failures_++ == 0) spdlog::warn("Refining without the fine copy: {}", status.error().message);
+    if (is_first) spdlog::warn("Refining without the fine copy: {}", status.error().message);
     return std::nullopt;
   }
   failures_ = 0;
   offload(Lane::step, [&] { z = product_->after<E>(op, z); });
   return z;
-}
-
-void DistributedCopy::blame_lost_holder(Seconds within) {
-  std::vector<WorkerId> all;
-  for (const std::vector<WorkerId>& holders : layout_.holders)
-    all.insert(all.end(), holders.begin(), holders.end());
-  const auto blame = [&] {
-    peers_.await_loss_among(all);
-    throw Failure({Code::unavailable, "a patch of the fine copy was lost with its holders"});
-  };
-  race({blame, [&] { sleep_for(within); }}).value();
 }
 
 bool DistributedCopy::is_fit_to_relay(WorkerId worker) const {
@@ -189,10 +180,11 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
     const auto ask = [&](WorkerId adder) { return peers_.call<wire::Done>(adder, request)->payload; };
     const auto& adders = holders[patch_of((out + turn_ / 2 + peers_[peers_.self()].site()) % ins, out)];
     std::vector<Candidate> candidates;
-    for (const WorkerId adder : adders)
-      candidates.push_back({adder, is_alone_ && candidates.size() == 1 ? kAtOnce : patience});
-    const Buffer sum =
-        (is_alone_ ? peers_.ask_any(candidates, ask) : peers_.ask_any(adders, patience, ask)).value();
+    for (const WorkerId adder : adders) candidates.push_back({adder, patience});
+    std::ranges::stable_partition(candidates,
+                                  [this](const Candidate& one) { return !peers_.is_slow(one.worker); });
+    if (is_alone_ && x.cols <= kMostColumnsTwice && candidates.size() > 1) candidates[1].after = kAtOnce;
+    const Buffer sum = peers_.ask_any(candidates, ask).value();
     lateness.note_answer(), relied_on.insert(adders[0]);
     offload(Lane::step, [&] { vectors.add_to<E>(z, sum); });
   };

@@ -22,9 +22,9 @@ class DistributedCopy {
   DistributedCopy(Peers& peers, Epoch epoch, const FineLayout& layout, const Analysis& analysis,
                   Index lane = 0, Index turn = 0);
 
-  // A product that fails then throws Failure, if a holder turns out to be lost within that time. So the epoch
-  // ends, and the next one replaces the patch.
-  void fail_on_loss(Seconds within) { time_to_blame_ = within; }
+  // Factors in FP64 cannot judge a matrix without their copy. So a product that fails then throws Failure.
+  void insist() { is_needed_ = true; }
+  bool has_failed() const { return failed_; }
 
   // If no helper multiplies too: each slice of the result is asked of two adders at once.
   void ask_twice() { is_alone_ = true; }
@@ -40,7 +40,6 @@ class DistributedCopy {
   std::optional<numeric::Matrix<E>> multiply(numeric::Op op, numeric::View<const E> y);
   template <numeric::Entry E>
   void add_tiled_product(numeric::Op op, numeric::View<const E> x, numeric::View<E> z);
-  void blame_lost_holder(Seconds within);
   bool has_lost_patch() const;
   Holders holders_in_turn() const;
   std::vector<WorkerId> choose_relays(Index count);
@@ -54,8 +53,8 @@ class DistributedCopy {
   const Index lane_, turn_;
   std::optional<TiledProduct> product_;
   Semaphore preparing_{1};
-  std::optional<Seconds> time_to_blame_;
-  bool can_be_remade_ = true, is_alone_ = false;
+  bool is_needed_ = false, can_be_remade_ = true, is_alone_ = false;
+  bool failed_ = false;
   Index failures_ = 0;  // in a row
   Scope watching_;
 };

@@ -7,6 +7,7 @@
 #include "job/protocol/saved_iterates.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
+#include "scheduler/ladder.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -230,6 +231,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   if (request.has_fine_layout()) {
     layout = FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size());
     fine.emplace(peers_, epoch(), layout, *factors_->analysis, request.lane(), request.turn());
+    if (scheduler::is_fp64_rung(factors_->attempt)) fine->insist();
   }
   factors.share_holders(request.turn());
   factors.pack_if_it_pays(services_.directory, services_.settings);

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "numeric/low_rank/fine/bundle.hpp"
 #include "numeric/low_rank/fine/interpolation.hpp"
-#include "numeric/low_rank/fine/row_packer.hpp"
 #include "numeric/low_rank/fine/tile_keeper.hpp"
 
 namespace farsolve::numeric::low_rank {
@@ -9,13 +9,14 @@ namespace farsolve::numeric::low_rank {
 // The tolerances of a fine copy with which refinement usually needs three exact passes, and two.
 inline constexpr double kSixDigits = 3e-7, kNineDigits = 1e-9;
 // The width of a sketch that makes the bytes of both rounds least: nine in ten tiles then need no more. A
-// complex matrix usually has waves, and so higher ranks.
-inline constexpr Index samples_for(double fine_tolerance, bool is_complex = false) {
+// complex matrix usually has waves, and so higher ranks. In bundles, spare samples cost few bytes, and save
+// most strips the round of further ones (journal/4901).
+inline constexpr Index samples_for(double fine_tolerance, bool is_complex = false, bool in_bundles = false) {
   return (fine_tolerance == 0                 ? 40
           : fine_tolerance < kNineDigits / 10 ? 144
           : fine_tolerance < kSixDigits       ? 96
                                               : 56) +
-         (is_complex ? 32 : 0);
+         (is_complex || (in_bundles && fine_tolerance >= kSixDigits) ? 32 : 0);
 }
 // A row's error in a product with the fine copy, to which all of its tiles add.
 inline constexpr double kErrorPerTolerance = 10;
@@ -66,8 +67,7 @@ class StripCompressor {
     Interpolation<E> interpolation;
     bool from_skeleton = false;
     Index foreseen_rank = 0;
-    std::vector<const std::byte*> sketch_runs, runs;  // by row, in this round
-    std::vector<const std::byte*> first_sketch_runs;  // while it is widened
+    std::vector<const std::byte*> runs;  // by row, in this round
   };
 
   bool want_wider_sketches();
@@ -85,7 +85,8 @@ class StripCompressor {
   Order order_;
   std::vector<std::vector<Index>> own_tiles_;  // by row
   std::vector<Buffer> rows_, first_rows_;
-  Index first_samples_ = 0;  // if sketches are widened
+  SketchRuns<E> sketches_, first_sketches_;  // in those
+  Index first_samples_ = 0;                  // if sketches are widened
   bool has_widened_many_ = false;
   std::vector<TileState> tiles_;
   std::optional<Index> foreseen_entries_;
