@@ -175,7 +175,9 @@ EpochRun::Ending Run::factor_on_team() {
   team_ = std::move(team);
   factors_.emplace(worker_group_.peers(), job_journal_.epoch(), *team_, plan(), *carried_.analysis, history_,
                    accuracy_of(job_journal_.attempt()));
-  factors_->pack_if_it_pays(services_.directory, services_.settings);
+  // Bordering, and the search for the sign, take the solves to be linear.
+  if (!borrows() && !job_journal_.job().options().wants_sign())
+    factors_->pack_if_it_pays(services_.directory, services_.settings);
   update_progress();
   log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
              double(job_journal_.attempt().compressed_bytes()) / 1e6, job_journal_.job().progress().workers(),

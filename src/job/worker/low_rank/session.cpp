@@ -197,7 +197,6 @@ With<wire::Numbers> Session::solve(const wire::SolveColumns& request, const Buff
     history_.emplace(factors_->ring_origin, std::span(request.history().data(), request.history_size()));
     solver_.reset(new DistributedFactors(finished_factors(*history_)));
     solver_->share_holders(peers_.self());
-    solver_->pack_if_it_pays(services_.directory, services_.settings);
   }
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     const auto b = unpack_columns<E>({request.numbers(), loads}, factors_->tiling().n(), request.columns());
