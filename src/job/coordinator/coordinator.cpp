@@ -191,7 +191,7 @@ class Coordinator {
     referee_.keep_to_fit(job, worker_group);
     const Input input(services_, job, std::move(parts).value(), worker_group, patch_holders.value());
     std::optional<pb::Attempt> fresh;
-    if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);
+    if (!job_journal.has_attempt()) fresh = choose_attempt(job, worker_group.peers(), input);
     if (fresh && fresh->method() == pb::DENSE && has_guessed) return give_up_haste();
     if (now() - carried_.epoch_began > kSlowStart) {
       JobLog{job_id_, job_journal.epoch()}.info(
@@ -328,10 +328,10 @@ class Coordinator {
     return scheduler::next_attempt(job, sampled, services_.directory.may_write(Feature::fp64_low_rank));
   }
 
-  pb::Attempt choose_attempt(const pb::Job& job, const Input& input) const {
+  pb::Attempt choose_attempt(const pb::Job& job, Peers& peers, const Input& input) const {
     const bool sampled = scheduler::first_method(job, services_.settings) == pb::LOW_RANK &&
                          scheduler::is_worth_sampling(job, services_.settings);
-    const auto tolerance = sampled ? low_rank::sample_tolerance(services_, input, job) : std::nullopt;
+    const auto tolerance = sampled ? low_rank::sample_tolerance(services_, peers, input, job) : std::nullopt;
     if (sampled && !tolerance)
       JobLog{job_id_, job.epoch()}.info("A sample of the rows does not compress, so the method is dense");
     pb::Attempt attempt = next_attempt(job, tolerance).value();

@@ -31,14 +31,26 @@ bool have_one_width(const Products<E>& one, const Products<E>& other) {
   return one.signed_sum.cols == other.signed_sum.cols && one.remainder.cols == other.remainder.cols;
 }
 
+template <numeric::Entry E>
+Products<E> total_of(const std::vector<Products<E>>& shares) {
+  for (const Products<E>& share : shares)
+    validate(have_one_width(share, shares[0]), "all sums have one shape");
+  Products<E> total;
+  offload(Lane::compute, [&] { total = numeric::sum_of<E>(shares); });
+  return total;
+}
+
 }  // namespace
 
 template <numeric::Entry E>
-Products<E> gather_sums(Peers& peers, Stream stream, Index pass, std::vector<WorkerId> readers,
+Products<E> gather_sums(Peers& peers, Stream stream, Index pass, std::span<const Reading> readings,
                         numeric::In<E> y, Summation summation) {
-  std::ranges::stable_sort(readers, {}, [&](WorkerId worker) { return peers[worker].site(); });
-  const Index width = std::max<Index>(kLeastGroup, std::ceil(std::sqrt(readers.size())));
   wire::FetchSums common;
+  std::vector<WorkerId> readers;
+  for (const Reading& reading : readings) readers.push_back(reading.reader), common.add_sums(reading.number);
+  std::ranges::sort(readers, {}, [&](WorkerId worker) { return std::pair(peers[worker].site(), worker); });
+  readers.erase(std::ranges::unique(readers).begin(), readers.end());
+  const Index width = std::max<Index>(kLeastGroup, std::ceil(std::sqrt(readers.size())));
   common.set_epoch(stream.epoch);
   common.set_stream(stream.number);
   common.set_pass(pass);
@@ -82,12 +94,19 @@ Products<E> AdjointSums::own_rows(const wire::FetchSums& request) {
   kept_.wait([&] { return kept.pass >= request.pass(); });
   if (kept.pass > request.pass() || kept.rows_left <= 0)
     throw Failure(error(Code::unavailable, "the sums of pass {} are gone", request.pass()));
-  const Products<E> all = std::get<Products<E>>(kept.sums);
   const Index first = request.first_row(), end = request.end_row();
-  if ((kept.rows_left -= end - first) <= 0) kept.sums = {};
-  return {Matrix<E>::copy_of(all.signed_sum.row_range(first, end)),
-          Matrix<double>::copy_of(all.absolute_sum.row_range(first, end)),
-          all.remainder.cols > 0 ? Matrix<E>::copy_of(all.remainder.row_range(first, end)) : Matrix<E>()};
+  std::vector<Products<E>> slices;
+  for (const auto& [name, sums] : kept.sums) {
+    if (!request.sums().empty() && std::ranges::count(request.sums(), name) == 0) continue;
+    const Products<E>& all = std::get<Products<E>>(sums);
+    slices.push_back(
+        {Matrix<E>::copy_of(all.signed_sum.row_range(first, end)),
+         Matrix<double>::copy_of(all.absolute_sum.row_range(first, end)),
+         all.remainder.cols > 0 ? Matrix<E>::copy_of(all.remainder.row_range(first, end)) : Matrix<E>()});
+  }
+  if ((kept.rows_left -= end - first) <= 0) kept.sums.clear();
+  validate(!slices.empty(), "sums are asked of a worker that has made them");
+  return slices.size() == 1 ? slices[0] : total_of(slices);
 }
 
 // From the workers of one group, or from one worker in each of several.
@@ -105,15 +124,11 @@ Products<E> AdjointSums::add_up(const wire::FetchSums& request) {
     shares[i] = fetch<E>(peers_, group.workers(int(is_one_group ? i : request.turn() % group.workers_size())),
                          further);
   }).value();
-  for (const Products<E>& share : shares)
-    validate(have_one_width(share, shares[0]), "all sums have one shape");
-  Products<E> total;
-  offload(Lane::compute, [&] { total = numeric::sum_of<E>(shares); });
-  return total;
+  return total_of(shares);
 }
 
-#define INSTANTIATE(E)                                                                              \
-  template Products<E> gather_sums<E>(Peers&, Stream, Index, std::vector<WorkerId>, numeric::In<E>, \
+#define INSTANTIATE(E)                                                                                 \
+  template Products<E> gather_sums<E>(Peers&, Stream, Index, std::span<const Reading>, numeric::In<E>, \
                                       Summation);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "job/passes/broadcast.hpp"
+#include "job/passes/hedged_reading.hpp"
 #include "job/protocol/packed_products.hpp"
 
 // In a product with the adjoint, every reader has sums for all n rows. They are added up in slices: first
@@ -10,9 +11,9 @@
 // reader has. Calls wait in a fiber, and throw Failure.
 namespace farsolve::job {
 
-// The root's side. It waits for the readers to finish.
+// The root's side, once these readings have ended. Their sums are kept under their numbers.
 template <numeric::Entry E>
-numeric::Products<E> gather_sums(Peers& peers, Stream stream, Index pass, std::vector<WorkerId> readers,
+numeric::Products<E> gather_sums(Peers& peers, Stream stream, Index pass, std::span<const Reading> readings,
                                  numeric::In<E> y, numeric::Summation summation);
 
 // A reader's side.
@@ -23,9 +24,10 @@ class AdjointSums {
 
   // Until all their rows have been fetched, or a later pass of the stream has some.
   template <numeric::Entry E>
-  void keep(const wire::Shared& pass, numeric::Products<E> sums) {
-    if (pass.pass() > latest_[pass.stream()].pass)
-      latest_[pass.stream()] = {pass.pass(), shape_.n, std::move(sums)};
+  void keep(const wire::Shared& pass, Index name, numeric::Products<E> sums) {
+    Kept& kept = latest_[pass.stream()];
+    if (pass.pass() > kept.pass) kept = {pass.pass(), shape_.n};
+    if (pass.pass() == kept.pass && kept.rows_left > 0) kept.sums.emplace(name, std::move(sums));
     kept_.notify();
   }
   With<wire::SumsShape> serve(const wire::FetchSums& request);
@@ -33,7 +35,7 @@ class AdjointSums {
  private:
   struct Kept {
     Index pass = 0, rows_left = 0;
-    std::variant<numeric::Products<double>, numeric::Products<numeric::Complex>> sums;
+    std::map<Index, std::variant<numeric::Products<double>, numeric::Products<numeric::Complex>>> sums = {};
   };
 
   template <numeric::Entry E>

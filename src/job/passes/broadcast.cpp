@@ -216,10 +216,14 @@ std::shared_ptr<Broadcast::Vector> Broadcast::vector_of(const wire::Shared& shar
   return latest;
 }
 
+void Broadcast::take_whole(const wire::Shared& request, const Buffer& payload) {
+  validate(payload.size() == request.size(), "shared bytes come whole or not at all");
+  vector_of(request)->take_whole(payload);
+}
+
 Buffer Broadcast::receive(const wire::Shared& request, const Buffer& payload) {
-  validate(payload.empty() || payload.size() == request.size(), "shared bytes come whole or not at all");
   const std::shared_ptr<Vector> x = vector_of(request);
-  if (!payload.empty()) x->take_whole(payload);
+  if (!payload.empty()) take_whole(request, payload);
   for_each_index(payload.empty() ? x->chunks() : 0, kCellSize, [&](Index i) {
     const Index number = (i + peers_.self()) % x->chunks();
     if (x->has(number)) return;

@@ -50,6 +50,8 @@ class Broadcast {
   explicit Broadcast(Peers& peers);
 
   Buffer receive(const wire::Shared& request, const Buffer& payload);
+  // For the root.
+  void take_whole(const wire::Shared& request, const Buffer& payload);
   // Fetches it if need be.
   Buffer chunk(const wire::GetChunk& request);
   void end(const wire::Shared& pass);

@@ -8,6 +8,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "farsolve/helpers.pb.h"
+#include "job/passes/column_sums.hpp"
 #include "job/passes/input_reader.hpp"
 #include "job/passes/scale_sums.hpp"
 #include "matrix/sources/part_blocks.hpp"
@@ -23,7 +24,13 @@ using numeric::View;
 constexpr Seconds kTimeToGiveUp{1};
 // If nobody is, a connection has broken, and the pass is repeated. A dead link needs a new epoch.
 constexpr Index kMostBreaks = 3;
-// See sum_over_rows().
+// Of the pass so far: how long a substitute waits for the next of a company.
+constexpr double kWaitAtSubstitute = 0.05;
+// A reader bears so many more sums of the adjoint than its own, or so many more bytes of them.
+constexpr Index kFurtherSums = 2;
+constexpr Bytes kFurtherSumBytes = 32 * kMiB;
+constexpr Seconds kBeyondAPause{2.5};
+// See with_all_workers().
 constexpr Seconds kSilent{0.1}, kLongestRestarting{0.7};
 constexpr Bytes kReadInAPause = 512 * kMiB;
 // Of the median pace. With fewer readers, the others would have too much to read from their disks.
@@ -44,13 +51,18 @@ void spread(const Buffer& results, Bytes size, const matrix::Division& division,
     std::copy_n(results.data() + i * size, size, all.data() + division.member(first + i) * size);
 }
 
+// Returns if the pass is to be repeated.
+void forgive(const Error& failure, Index& breaks) {
+  sleep_for(kTimeToGiveUp);
+  if (failure.code != Code::unavailable || ++breaks > kMostBreaks) throw Failure(failure);
+  probe("solve.repeated_broken_pass");
+}
+
 // Returns false if it is to be repeated.
 bool try_pass(const std::function<void()>& pass, Index& breaks) {
   const Status status = capture(pass);
-  if (status) return true;
-  sleep_for(kTimeToGiveUp);
-  if (status.error().code != Code::unavailable || ++breaks > kMostBreaks) status.value();
-  return probe("solve.repeated_broken_pass"), false;
+  if (!status) forgive(status.error(), breaks);
+  return status.ok();
 }
 
 }  // namespace
@@ -72,22 +84,15 @@ void DistributedMatrix::set_readers(const WorkerGroup& worker_group,
 
 wire::PlacedParts DistributedMatrix::readers() const {
   wire::PlacedParts all;
-  for (const PlacedPart& part : parts_) {
-    wire::PlacedParts::Part& placed = *all.add_parts();
-    *placed.mutable_block() = part.block;
-    assign(placed.mutable_readers(), part.readers);
-    if (part.planned_for) placed.set_planned_for(*part.planned_for);
-  }
+  for (const PlacedPart& part : parts_) *all.add_parts() = encode(part);
   return all;
 }
 
 void DistributedMatrix::set_readers(const wire::PlacedParts& parts) {
   parts_.clear();
   for (const auto& part : parts.parts()) {
-    validate(part.block().index() == std::ssize(parts_) && all_below(part.readers(), peers_.size()),
-             "parts are listed in order, and read by peers");
-    parts_.push_back({part.block(), {part.readers().begin(), part.readers().end()}});
-    if (part.has_planned_for()) parts_.back().planned_for = part.planned_for();
+    validate(part.block().index() == std::ssize(parts_), "parts are listed in order");
+    parts_.push_back(decode(part, peers_.size()));
   }
   validate(std::ssize(parts_) == shape_.parts(), "every part is listed");
 }
@@ -160,7 +165,7 @@ std::vector<WorkerId> DistributedMatrix::main_readers() const {
 
 void DistributedMatrix::read_parts(wire::ReadParts common, Buffer shared, Bytes result_row_size,
                                    const std::function<void(Index, const Buffer&)>& take,
-                                   const DoubtReply& doubt) {
+                                   const Proof* proof) {
   validate(std::ssize(parts_) == shape_.parts(), "the parts have readers");
   const auto turn = reading_.acquire();
   std::optional<Buffer> narrow;
@@ -174,31 +179,80 @@ void DistributedMatrix::read_parts(wire::ReadParts common, Buffer shared, Bytes 
                          shared.size() <= matrix::kMostSharedColumns * shape_.row_size() &&
                          matrix::blocks_of(decode(parts_[0].block)).size() > 1;
   if (is_shared) common.set_sharing(wire::ReadParts::FORWARDS);
-  std::map<Index, WorkerId> taken_over;
   const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
-  run_hedged_pass(
-      peers_, parts_, common, tree,
-      [&](WorkerId reader, std::span<const Index> parts, Buffer results) {
-        for (const Index part : parts) {
+  const Hedging hedging{
+      .rules = common.has_company() ? Lateness::Rules(Lateness::kInCompany) : Lateness::kAlone,
+      .twins_share = is_shared};
+  const std::vector<Reading> readings = read_with(
+      common, tree, parts_, hedging, proof, [&](const Reading& reading, const With<wire::PartsRead>& reply) {
+        Buffer results = reply.payload;
+        for (const Index part : reading.parts) {
           const Bytes size = shape_.rows_in(part) * result_row_size;
           validate(size <= results.size(), "every part has its result");
           take(part, results.slice(0, size));
           results = results.slice(size, results.size() - size);
-          if (parts_[part].readers.size() > 1 && parts_[part].readers[0] != reader) taken_over[part] = reader;
         }
-      },
-      doubt);
-  if (is_product && !common.has_company() && !is_shared) share_out(taken_over);
+      });
+  if (is_product && !common.has_company() && !is_shared) share_out(readings);
+}
+
+std::vector<Reading> DistributedMatrix::read_with(const wire::ReadParts& common, const BroadcastTree& tree,
+                                                  std::span<const PlacedPart> parts, Hedging hedging,
+                                                  const Proof* proof, const TakeReply& take,
+                                                  std::vector<Index>* calls) {
+  const Instant began = now();
+  const auto read = [&](Reading reading) {
+    const WorkerId reader = reading.reader;
+    wire::ReadParts request = common;
+    request.set_sums(reading.number);
+    if (calls) ++calls->at(reader);
+    if (hedging.twins_share && !reading.is_first) request.set_sharing(wire::ReadParts::BACKWARDS);
+    // The others of the company find the same readers late, at about the same time.
+    if (!reading.is_first && request.has_company())
+      request.mutable_company()->set_patience_s(kWaitAtSubstitute * Seconds(now() - began).count());
+    const auto planned = std::ranges::stable_partition(
+        reading.parts, [&](Index part) { return parts[part].planned_for != reader; });
+    for (const Index part : std::span(reading.parts.begin(), planned.begin()))
+      *request.add_parts() = parts[part].block;
+    assign(request.mutable_planned_parts(), planned);
+    const Buffer payload = tree.address(reader, *request.mutable_shared());
+    const auto reply = peers_.call_revocably<wire::PartsRead>(reader, request, payload).value();
+    if (proof) check(*proof, reading, parts, reply.message);
+    take(reading, reply);
+  };
+  // The relays get the bytes from this worker, whether or not it has parts to read.
+  Scope as_root;
+  as_root.spawn([&] {
+    wire::ReadParts request = common;
+    const Buffer payload = tree.address(peers_.self(), *request.mutable_shared());
+    if (!request.shared().relays().empty())
+      std::ignore = peers_.call<wire::PartsRead>(peers_.self(), request, payload);
+  });
+  return read_hedged(peers_, parts, hedging, read);
+}
+
+// Other entries end the pass only once a second reader has shown whether the stored part is to blame.
+void DistributedMatrix::check(const Proof& proof, const Reading& reading, std::span<const PlacedPart> parts,
+                              const wire::PartsRead& reply) const {
+  const std::string& reader = peers_[reading.reader].name();
+  if (!proof.has_premises(reader, reply)) throw Failure({Code::conflict, *disproofs_->news()});
+  bool is_proved = true;
+  for (Index k = 0; const Index part : reading.parts)
+    is_proved &= proof.has_entries(reader, reply, k++, parts[part].block);
+  if (!is_proved) throw Failure(error(Code::unavailable, "{} gave no proof", reader));
 }
 
 // A reader that was late is likely to be so again, and the other copies are in the page cache now. It keeps
 // half of those parts. A company's members must agree on the readers, so they change nothing.
-void DistributedMatrix::share_out(const std::map<Index, WorkerId>& taken_over) {
+void DistributedMatrix::share_out(std::span<const Reading> readings) {
   std::vector<Index> seen(peers_.size());
-  for (const auto& [part, reader] : taken_over) {
-    std::vector<WorkerId>& readers = parts_[part].readers;
-    const auto other = std::ranges::find(readers, reader);
-    if (other != readers.end() && ++seen[readers[0]] % 2 == 0) std::iter_swap(readers.begin(), other);
+  for (const Reading& reading : readings) {
+    for (const Index part : reading.parts) {
+      std::vector<WorkerId>& readers = parts_[part].readers;
+      const auto other = std::ranges::find(readers, reading.reader);
+      if (other != readers.begin() && other != readers.end() && ++seen[readers[0]] % 2 == 0)
+        std::iter_swap(readers.begin(), other);
+    }
   }
 }
 
@@ -241,9 +295,9 @@ std::set<WorkerId> DistributedMatrix::dispensable_among_silent() const {
   return silent;
 }
 
-// The sums are added up on their way, so a pass that loses a worker or a connection begins again. So does one
+// For what needs every worker, and so begins again if it loses one, or a connection. So does one
 // that `may_pass_silent` workers by, early on, unless a twin would take longer than a pause does.
-void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& run, bool may_pass_silent) {
+void DistributedMatrix::with_all_workers(const std::function<void(const Deal&)>& run, bool may_pass_silent) {
   may_pass_silent &= shape_.n * shape_.n * entry_bytes(shape_.dtype) <= kReadInAPause * peers_.size();
   const Instant last_restart = now() + kLongestRestarting;
   std::set<WorkerId> silent;
@@ -260,7 +314,6 @@ void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& ru
       Signal().wait([] { return false; });
     };
     race({add_up, [&] { peers_.await_loss_among(std::views::keys(deal)); }, await_silence}).value();
-    if (!done) probe("solve.repeated_adjoint_pass");
     if (may_pass_silent) silent = dispensable_among_silent();
   }
 }
@@ -277,6 +330,60 @@ void DistributedMatrix::refuse_if_disproved() const {
   if (const auto& cause = disproofs_->news()) throw Failure({Code::unavailable, *cause});
 }
 
+// The sums stay with their readers until they are gathered. If one is lost just then, the pass begins again.
+void DistributedMatrix::read_and_gather(const wire::ReadParts& common, const Buffer& shared, Bytes size,
+                                        const Proof& proof, const Gather& gather) {
+  std::vector<PlacedPart> parts = parts_;
+  Hedging hedging =
+      hedging_of_sums(parts, size, peers_.size() * std::max(kFurtherSums, kFurtherSumBytes / size));
+  for (Index breaks = 0;; probe("solve.repeated_adjoint_pass")) {
+    const Instant began = now();
+    const BroadcastTree tree = share(shared, main_readers());
+    std::set<WorkerId> with_one_sum;  // of an earlier release
+    std::vector<Index> calls(peers_.size());
+    std::vector<Reading> readings;
+    bool is_gathered = false;
+    const auto run = [&] {
+      readings = read_with(
+          common, tree, parts, hedging, &proof,
+          [&](const Reading& reading, const auto& reply) {
+            if (!reply.message.names_sums()) with_one_sum.insert(reading.reader);
+          },
+          &calls);
+      const auto is_mistakable = [&](const Reading& one) {
+        return with_one_sum.contains(one.reader) && calls[one.reader] > 1;
+      };
+      if (std::ranges::any_of(readings, is_mistakable)) return void(hedging.most_calls = 0);
+      race({[&] { gather(tree.pass(), readings), is_gathered = true; },
+            [&] { await_absence(readings, std::max<Seconds>(now() - began, kBeyondAPause)); }})
+          .value();
+    };
+    if (const Status status = capture(run); !status) refuse_if_disproved(), forgive(status.error(), breaks);
+    if (is_gathered) return;
+    for (const Reading& reading : readings) {
+      for (const Index part : reading.parts) {
+        std::erase(parts[part].readers, reading.reader);
+        parts[part].readers.insert(parts[part].readers.begin(), reading.reader);
+      }
+    }
+  }
+}
+
+// Until one of their readers is lost, or has been silent for so long while others have its parts.
+void DistributedMatrix::await_absence(std::span<const Reading> readings, Seconds silence) {
+  std::set<WorkerId> readers;
+  for (const Reading& reading : readings) readers.insert(reading.reader);
+  const auto await_silence = [&] {
+    for (sleep_for(silence / 2);; sleep_for(silence / 4)) {
+      for (const WorkerId silent : dispensable_among_silent()) {
+        if (readers.contains(silent) && peers_.silence(silent) >= silence) return;
+      }
+      for (const WorkerId reader : readers) peers_.probe(reader, silence / 2);
+    }
+  };
+  race({[&] { peers_.await_loss_among(readers); }, await_silence}).value();
+}
+
 template <numeric::Entry E>
 numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling& scaling, View<const E> y,
                                                          Summation summation) {
@@ -287,31 +394,19 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
     shared = concatenate(std::array{by_positions(y, shape_.rows).buffer(), encode(scaling)});
   });
   const Proof proof = proof_of(scaling, shared, summation);
+  wire::ReadParts common;
+  common.set_task(summation == Summation::doubled ? wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED
+                  : is_by_factors(summation)      ? wire::ReadParts::MULTIPLY_ADJOINT_NEAR
+                                                  : wire::ReadParts::MULTIPLY_ADJOINT);
+  common.set_columns(y.cols);
   numeric::Products<E> sums;
-  const auto add_up = [&](const Deal& deal) {
-    std::vector<WorkerId> readers;
-    for (const auto& [worker, parts] : deal) {
-      if (!parts.empty() || worker == peers_.self()) readers.push_back(worker);
-    }
-    const BroadcastTree tree = share(shared, readers);
-    const auto read = [&](Index i) {
-      wire::ReadParts request;
-      request.set_task(summation == Summation::doubled ? wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED
-                       : is_by_factors(summation)      ? wire::ReadParts::MULTIPLY_ADJOINT_NEAR
-                                                       : wire::ReadParts::MULTIPLY_ADJOINT);
-      request.set_columns(y.cols);
-      for (const PlacedPart* part : deal.at(readers[i])) *request.add_parts() = part->block;
-      const Buffer payload = tree.address(readers[i], *request.mutable_shared());
-      const wire::PartsRead reply = peers_.call<wire::PartsRead>(readers[i], request, payload)->message;
-      const std::string& reader = peers_[readers[i]].name();
-      if (request.parts().empty() || !proof.has_premises(reader, reply)) return;
-      for (int k = 0; k < request.parts_size(); ++k) proof.has_entries(reader, reply, k, request.parts(k));
-    };
-    side_by_side([&] { for_each_index(std::ssize(readers), std::ssize(readers), read).value(); },
-                 [&] { sums = gather_sums<E>(peers_, stream_, tree.pass(), readers, y, summation); });
+  const auto gather = [&](Index pass, std::span<const Reading> readings) {
+    sums = gather_sums<E>(peers_, stream_, pass, readings, y, summation);
   };
-  sum_over_rows(add_up, /*may_pass_silent=*/true);
+  const Status summed = capture(
+      [&] { read_and_gather(common, shared, y.rows * y.cols * bytes_per_sum<E>(summation), proof, gather); });
   refuse_if_disproved();
+  summed.value();
   if (!shape_.is_coded()) return sums;
   const auto placed = numeric::Products<E>::zeros(y.rows, y.cols, summation);
   offload(Lane::io, [&] { place_rows(sums, placed, shape_.cols.members()); });
@@ -341,7 +436,7 @@ Buffer DistributedMatrix::read_all_parts(wire::ReadParts::Task task, const Buffe
 numeric::Equilibrations DistributedMatrix::equilibrate() {
   const Buffer encoded = survey("equilibrate", {}, [&] {
     numeric::Equilibrations both(0);
-    sum_over_rows(
+    with_all_workers(
         [&](const Deal& deal) { both = sum_scales(peers_, stream_.epoch, ++passes_, shape_.n, deal); },
         /*may_pass_silent=*/!shape_.is_coded());
     return both.encode(0, shape_.n);
@@ -360,49 +455,44 @@ numeric::ScalingPasses DistributedMatrix::scaling_passes() {
           std::bind_front(&DistributedMatrix::measure_rows, this)};
 }
 
-wire::InputPass DistributedMatrix::request_for(wire::InputPass::Task task, const Deal& deal) const {
-  wire::InputPass request = request_for(task);
-  request.clear_workers();
-  for (const auto& [worker, parts] : deal) {
-    request.add_workers(worker);
-    for (const PlacedPart* part : parts) {
-      if (part->planned_for == worker) continue;
-      wire::PlacedParts::Part& orphan = *request.mutable_orphans()->add_parts();
-      *orphan.mutable_block() = part->block;
-      orphan.add_readers(worker);
-    }
-  }
-  return request;
+Buffer DistributedMatrix::sum_columns(wire::InputPass::Task task, const Buffer& payload) {
+  validate(std::ssize(parts_) == shape_.parts(), "the parts have readers");
+  wire::InputPass request;
+  request.set_epoch(stream_.epoch);
+  request.set_task(task);
+  With<wire::InputRead> sums;
+  for (Index breaks = 0;
+       !try_pass([&] { sums = job::sum_columns(peers_, shape_.n, std::vector(parts_), request, payload); },
+                 breaks);)
+    continue;
+  check_all_read(sums.message);
+  return sums.payload;
 }
 
 numeric::Scaling DistributedMatrix::find_scaling() {
+  const Buffer encoded = sum_columns(wire::InputPass::EQUILIBRATE, {});
   numeric::Scaling scaling;
-  sum_over_rows([&](const Deal& deal) {
-    const With<wire::InputRead> done = pass(request_for(wire::InputPass::EQUILIBRATE, deal));
-    check_all_read(done.message);
-    offload(Lane::compute,
-            [&] { scaling = numeric::Equilibration::decode(shape_.n, done.payload).scaling(); });
-  });
+  offload(Lane::compute, [&] { scaling = numeric::Equilibration::decode(shape_.n, encoded).scaling(); });
   return scaling;
 }
 
 void DistributedMatrix::share_scaling(const numeric::Scaling& scaling) {
-  sum_over_rows(
-      [&](const Deal& deal) { pass(request_for(wire::InputPass::ADOPT_SCALING, deal), encode(scaling)); });
+  with_all_workers([&](const Deal& deal) {
+    wire::InputPass request = request_for(wire::InputPass::ADOPT_SCALING);
+    request.clear_workers();
+    for (const WorkerId worker : std::views::keys(deal)) request.add_workers(worker);
+    pass(request, encode(scaling));
+  });
 }
 
 numeric::ColumnSizes DistributedMatrix::measure_columns(const numeric::Scaling& of_rows) {
   const Buffer shared = encode(of_rows);
   const Buffer encoded = survey("measure columns", shared, [&] {
-    Buffer columns;
-    sum_over_rows([&](const Deal& deal) {
-      const With<wire::InputRead> done = pass(request_for(wire::InputPass::MEASURE_COLUMNS, deal), shared);
-      check_all_read(done.message);
-      validate(done.payload.size() == shape_.n * numeric::ColumnSizes::kEncodedBytes,
-               "every column has its size");
-      columns = Buffer::allocate(done.payload.size());
-      spread(done.payload, numeric::ColumnSizes::kEncodedBytes, shape_.cols, 0, columns);
-    });
+    const Buffer by_position = sum_columns(wire::InputPass::MEASURE_COLUMNS, shared);
+    validate(by_position.size() == shape_.n * numeric::ColumnSizes::kEncodedBytes,
+             "every column has its size");
+    const Buffer columns = Buffer::allocate(by_position.size());
+    spread(by_position, numeric::ColumnSizes::kEncodedBytes, shape_.cols, 0, columns);
     return columns;
   });
   return numeric::ColumnSizes::decode(shape_.n, encoded);
@@ -448,18 +538,8 @@ numeric::Products<E> DistributedMatrix::multiply_as(const wire::ReadParts& commo
   };
   const Buffer shared = by_positions(x, shape_.cols).buffer();
   const Proof proof = proof_of(scaling, shared, summation);
-  // Other entries end the pass only once a second reader has shown whether the stored part is to blame.
-  const auto doubt = [&](WorkerId worker, std::span<const Index> parts, const wire::PartsRead& reply) {
-    const std::string& reader = peers_[worker].name();
-    if (!parts.empty() && !proof.has_premises(reader, reply)) refuse_if_disproved();
-    std::set<Index> doubted;
-    for (Index k = 0; k < std::ssize(parts); ++k) {
-      if (!proof.has_entries(reader, reply, k, parts_[parts[k]].block)) doubted.insert(parts[k]);
-    }
-    return doubted;
-  };
   const Status read =
-      capture([&] { read_parts(common, shared, x.cols * bytes_per_sum<E>(summation), take, doubt); });
+      capture([&] { read_parts(common, shared, x.cols * bytes_per_sum<E>(summation), take, &proof); });
   refuse_if_disproved();
   read.value();
   return products;

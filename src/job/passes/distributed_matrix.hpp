@@ -1,7 +1,8 @@
 #pragma once
 
 #include "job/group/worker_group.hpp"
-#include "job/passes/hedged_pass.hpp"
+#include "job/passes/broadcast.hpp"
+#include "job/passes/hedged_reading.hpp"
 #include "job/passes/open_source.hpp"
 #include "job/passes/proof.hpp"
 #include "matrix/rows.hpp"
@@ -82,18 +83,30 @@ class DistributedMatrix {
   // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.
   void read_parts(wire::ReadParts common, Buffer shared, Bytes result_row_size,
                   const std::function<void(Index part, const Buffer& result)>& take,
-                  const DoubtReply& doubt = {});
+                  const Proof* proof = nullptr);
+  using TakeReply = std::function<void(const Reading&, const With<wire::PartsRead>&)>;
+  // A reply's results are in the order of its reading's parts. `calls` counts them by reader.
+  std::vector<Reading> read_with(const wire::ReadParts& common, const BroadcastTree& tree,
+                                 std::span<const PlacedPart> parts, Hedging hedging, const Proof* proof,
+                                 const TakeReply& take, std::vector<Index>* calls = nullptr);
+  void check(const Proof& proof, const Reading& reading, std::span<const PlacedPart> parts,
+             const wire::PartsRead& reply) const;
+  using Gather = std::function<void(Index pass, std::span<const Reading>)>;
+  // Each reading makes sums of that size.
+  void read_and_gather(const wire::ReadParts& common, const Buffer& shared, Bytes size, const Proof& proof,
+                       const Gather& gather);
+  void await_absence(std::span<const Reading> readings, Seconds silence);
   Proof proof_of(const numeric::Scaling& scaling, const Buffer& shared, numeric::Summation summation) const;
   void refuse_if_disproved() const;
-  wire::InputPass request_for(wire::InputPass::Task task, const Deal& deal) const;
+  Buffer sum_columns(wire::InputPass::Task task, const Buffer& payload);
   numeric::ColumnSizes measure_columns(const numeric::Scaling& of_rows);
   std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
   Buffer survey(std::string_view call, const Buffer& argument, const std::function<Buffer()>& ask);
   std::vector<WorkerId> main_readers() const;
-  void share_out(const std::map<Index, WorkerId>& taken_over);
+  void share_out(std::span<const Reading> readings);
   Deal deal_without(const std::set<WorkerId>& silent) const;
   std::set<WorkerId> dispensable_among_silent() const;
-  void sum_over_rows(const std::function<void(const Deal&)>& run, bool may_pass_silent = false);
+  void with_all_workers(const std::function<void(const Deal&)>& run, bool may_pass_silent = false);
   void check_all_read(const wire::InputRead& read) const;
 
   Peers& peers_;

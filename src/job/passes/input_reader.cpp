@@ -1,11 +1,11 @@
 #include "job/passes/input_reader.hpp"
 
-#include <cmath>
 #include <map>
 #include <mutex>
 #include <set>
 
 #include "core/validation.hpp"
+#include "job/passes/column_sums.hpp"
 #include "job/passes/proof.hpp"
 #include "job/passes/reading_pace.hpp"
 #include "job/protocol/packed_products.hpp"
@@ -28,34 +28,8 @@ using matrix::Tile;
 using numeric::Equilibration;
 using numeric::Matrix;
 
-constexpr Index kLongestDirectList = 8;
 // Threads add to the adjoint sums at once, each to so many of their rows.
 constexpr Index kColumnsPerLock = 2048;
-
-// Any worker on the way may be paused, so the tree has only two levels: √W branches, each within a site.
-std::vector<std::vector<WorkerId>> branches_of(const wire::InputPass& request, const Peers& peers) {
-  std::map<Index, std::vector<WorkerId>> sites;
-  for (const WorkerId worker : request.workers()) {
-    if (worker != peers.self()) sites[peers[worker].site()].push_back(worker);
-  }
-  const Index longest = std::max<Index>(kLongestDirectList, std::ceil(std::sqrt(peers.size())));
-  std::vector<std::vector<WorkerId>> branches;
-  for (const auto& [site, workers] : sites) {
-    const Index size = std::ssize(workers), first = std::ssize(branches);
-    const bool direct = site == peers[peers.self()].site() && size <= longest;
-    const Index count = direct ? size : ceil_div(size, longest);
-    branches.resize(first + count);
-    for (Index i = 0; i < size; ++i) branches[first + i % count].push_back(workers[i]);
-  }
-  return branches;
-}
-
-template <class Columns>
-Buffer merge_columns(Index n, const std::vector<Buffer>& encoded) {
-  Columns all(n);
-  for (const Buffer& one : encoded) all.add(Columns::decode(n, one));
-  return all.encode();
-}
 
 }  // namespace
 
@@ -83,7 +57,9 @@ void InputReader::expect(std::vector<matrix::Part> parts) {
 With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Buffer& payload) {
   validate(wire::InputPass::Task_IsValid(request.task()), "a pass has a known task");
   validate(all_below(request.workers(), peers_.size()), "a pass goes to peers");
-  const auto branches = branches_of(request, peers_);
+  if (request.task() == wire::InputPass::ADD_UP)
+    return add_up_branch(peers_, rows_.shape().n, request, payload);
+  const auto branches = branches_of(peers_, {request.workers().data(), std::size_t(request.workers_size())});
   const Index count = std::ssize(branches) + 1;
   std::vector<With<wire::InputRead>> results(count);
   for_each_index(count, count, [&](Index i) {
@@ -91,7 +67,7 @@ With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Bu
         i == std::ssize(branches) ? own_share(request, payload) : pass_on(request, branches[i], payload);
     if (i == std::ssize(branches)) rows_.source().vouch();
   }).value();
-  return combine(request.task(), results);
+  return combine(request.task(), rows_.shape().n, results);
 }
 
 With<wire::InputRead> InputReader::own_share(const wire::InputPass& request, const Buffer& payload) {
@@ -131,24 +107,6 @@ With<wire::InputRead> InputReader::pass_on(wire::InputPass request, const std::v
   return peers_.call<wire::InputRead>(branch[0], request, payload).value();
 }
 
-With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
-                                           const std::vector<With<wire::InputRead>>& results) const {
-  if (results.size() == 1) return results[0];
-  With<wire::InputRead> combined;
-  std::vector<Buffer> payloads;
-  for (const auto& result : results) {
-    combined.message.mutable_parts()->MergeFrom(result.message.parts());
-    payloads.push_back(result.payload);
-  }
-  offload(Lane::compute, [&, n = rows_.shape().n] {
-    if (task == wire::InputPass::EQUILIBRATE)
-      return void(combined.payload = merge_columns<Equilibration>(n, payloads));
-    if (task == wire::InputPass::MEASURE_COLUMNS)
-      combined.payload = merge_columns<numeric::ColumnSizes>(n, payloads);
-  });
-  return combined;
-}
-
 With<wire::PartsRead> InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
   validate(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
   std::vector<matrix::Part> parts = decode(request.parts());
@@ -157,6 +115,8 @@ With<wire::PartsRead> InputReader::read_parts(const wire::ReadParts& request, co
     validate(planned_.contains(part), "a part without its digest is in the plan");
     parts.push_back(*planned_.at(part));
   }
+  if (parts.empty() && request.shared().root() == peers_.self())
+    return broadcast_.take_whole(request.shared(), payload), With<wire::PartsRead>();
   const bool is_adjoint = request.task() == wire::ReadParts::MULTIPLY_ADJOINT ||
                           request.task() == wire::ReadParts::MULTIPLY_ADJOINT_NEAR ||
                           request.task() == wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED;
@@ -188,7 +148,7 @@ With<wire::PartsRead> InputReader::read_parts(const wire::ReadParts& request, co
     });
   };
   race({read, [&] { broadcast_.await_end_of(request.shared()); }}).value();
-  if (is_adjoint) return reply;
+  if (is_adjoint) return reply.message.set_names_sums(true), reply;
   rows_.source().vouch();
   std::vector<Buffer> in_order;
   const Bytes entry = entry_bytes(rows.shape().dtype);
@@ -351,7 +311,7 @@ void InputReader::multiply_adjoint(const matrix::Rows& rows, const numeric::Scal
     matrix::multiply_adjoint_nearly<E>(rows, part, scaling, y, take_tile, take_sums);
   });
   rows.source().vouch();
-  adjoint_sums_.keep(request.shared(), sums->sums());
+  adjoint_sums_.keep(request.shared(), request.sums(), sums->sums());
 }
 
 }  // namespace farsolve::job

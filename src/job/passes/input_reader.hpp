@@ -70,8 +70,6 @@ class InputReader {
   matrix::Rows rows_with(const wire::PlacedParts& orphans) const;
   With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
                                 const Buffer& payload);
-  With<wire::InputRead> combine(wire::InputPass::Task task,
-                                const std::vector<With<wire::InputRead>>& results) const;
 
   const Services& services_;
   Peers& peers_;

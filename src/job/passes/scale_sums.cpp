@@ -86,7 +86,7 @@ Equilibrations sum_scales(Peers& peers, Epoch epoch, Index pass, Index n, const 
       wire::FindScales request = shares[i].request;
       request.set_epoch(epoch), request.set_pass(pass), request.set_slices(slices);
       request.set_share(i), request.set_stands_in(k > 0);
-      const auto found = peers.call<wire::Done>(shares[i].workers[k], request);
+      const auto found = peers.ask<wire::Done>(shares[i].workers[k], request);
       if (!found && (found.error().code != Code::unavailable || --left == 0)) found.value();
     }).value();
   };
@@ -178,7 +178,7 @@ Buffer ScaleSums::add_up(const wire::GetScales& request) {
     for (const WorkerId worker : workers)
       holders.push_back({worker, {kQuiet, kLongestWithHolder, &lateness}});
     const auto ask = [&](WorkerId worker) { return peers_.call<wire::Done>(worker, of_one)->payload; };
-    const Buffer slice = holders.size() == 1 ? ask(workers[0]) : peers_.ask_any(holders, ask).value();
+    const Buffer slice = peers_.ask_any(holders, ask).value();
     arrived.push_back(slice), lateness.note_answer();
     const auto turn = adding.acquire();
     if (const std::vector<Buffer> some = std::exchange(arrived, {}); !some.empty()) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "farsolve/parts.pb.h"
-#include "job/passes/hedged_pass.hpp"
+#include "job/passes/hedged_reading.hpp"
 #include "matrix/survey.hpp"
 
 // Adding up what each worker knows of A's scales, at ten bytes a column. The columns are cut into slices, and

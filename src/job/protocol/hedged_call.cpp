@@ -39,6 +39,10 @@ class HedgedCall {
       look = std::clamp(std::max<Seconds>(std::min(patience_, kLongestLook) / kLooksInPatience,
                                           (now() - began) / kLooksInWait),
                         kShortestLook, kLongestLook);
+      for (const Call& call : calls_) {
+        if (patience_ >= kUntilDone && !call.asked)
+          look = std::min(look, std::max(call.after.longest / kLooksInWait, kShortestLook));
+      }
       const Instant due = now() + look;
       const auto has_news = [this, before = news_] { return news_ != before; };
       if (!changed_.wait_for(look, has_news) && now() > due + kStoodStill)

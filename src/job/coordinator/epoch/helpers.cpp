@@ -309,8 +309,7 @@ std::optional<RefinedBatch> Helpers::ask(Pair& pair, Lockstep::Member& member, R
       .value();
   if (reply && reply->message.is_kept()) keepers_[rhs_range] = *pair.helper;
   if (reply) return probe("solve.helper_refined_batch"), decode(reply.value());
-  const Code code = reply.error().code;
-  if (code != Code::unavailable && code != Code::fenced) reply.value();
+  if (!is_fault_of_peer(reply.error())) reply.value();
   probe("solve.helper_failed");
   JobLog{job_.id(), common_.epoch()}.warn("{} did not finish its right-hand sides: {}",
                                           worker_group_.members()[*pair.helper].name, reply.error().message);

@@ -1,7 +1,7 @@
 #include "job/coordinator/low_rank/analyse.hpp"
 
 #include "core/probe.hpp"
-#include "job/passes/hedged_request.hpp"
+#include "job/protocol/hedged_call.hpp"
 #include "matrix/sample.hpp"
 #include "numeric/low_rank/compression/sample_places.hpp"
 #include "numeric/low_rank/ordering/lifting.hpp"
@@ -43,7 +43,8 @@ Sampled judge(const matrix::Rows& rows, Index count) {
   });
 }
 
-Sampled sample(const Services& services, const Input& input, const pb::Job& job, Index count, double place) {
+Sampled sample(const Services& services, Peers& peers, const Input& input, const pb::Job& job, Index count,
+               double place) {
   const Index parts = ceil_div(count, input.shape().rows.largest());
   const auto source = open_source(services, job, input.patch_holders());
   const auto is_elsewhere = [&](const matrix::Part& part) {
@@ -53,22 +54,26 @@ Sampled sample(const Services& services, const Input& input, const pb::Job& job,
                             ? std::clamp<Index>(input.shape().parts() / parts, 1, kMostSamples)
                             : 1;
   Sampled first;
-  hedged_request(samples, count <= numeric::low_rank::kGlanceRows ? kLateGlance : kLateSample,
-                 [&](Index turn) {
-                   if (turn > 0) probe("low_rank.sampled_other_rows");
-                   first = judge({source, input.sample(parts, place, turn), parts}, count);
-                   return Buffer();
-                 })
-      .value();
+  const Patience patience{kUntilDone, count <= numeric::low_rank::kGlanceRows ? kLateGlance : kLateSample};
+  std::vector<Way> ways;
+  for (Index turn = 0; turn < samples; ++turn) {
+    const auto read = [&, turn] {
+      if (turn > 0) probe("low_rank.sampled_other_rows");
+      return first = judge({source, input.sample(parts, place, turn), parts}, count), Buffer();
+    };
+    ways.push_back({std::nullopt, patience, read});
+  }
+  hedged_call(peers, std::move(ways)).value();
   return first;
 }
 
 }  // namespace
 
-std::optional<double> sample_tolerance(const Services& services, const Input& input, const pb::Job& job) {
+std::optional<double> sample_tolerance(const Services& services, Peers& peers, const Input& input,
+                                       const pb::Job& job) {
   return numeric::low_rank::sample_tolerance(
       job.n() * numbers_per_entry(input.shape().dtype),
-      [&](Index count, double place) { return sample(services, input, job, count, place); });
+      [&](Index count, double place) { return sample(services, peers, input, job, count, place); });
 }
 
 std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width) {

@@ -12,7 +12,8 @@ namespace farsolve::job::low_rank {
 
 // The tolerance at which it seems to compress, from a few rows: see numeric/low_rank/compression/sample.hpp.
 // If those are sparse and scattered it tries others, since they may be a model's few finite elements.
-std::optional<double> sample_tolerance(const Services& services, const Input& input, const pb::Job& job);
+std::optional<double> sample_tolerance(const Services& services, Peers& peers, const Input& input,
+                                       const pb::Job& job);
 
 // See numeric/low_rank/ordering/ordering.hpp.
 std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width);

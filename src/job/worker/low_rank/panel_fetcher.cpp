@@ -1,7 +1,7 @@
 #include "job/worker/low_rank/panel_fetcher.hpp"
 
 #include "core/probe.hpp"
-#include "job/passes/hedged_request.hpp"
+#include "job/protocol/hedged_call.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -33,7 +33,7 @@ Result<Buffer> PanelFetcher::fetch(const wire::GetPanel& request, std::vector<So
     while (now() < due())
       went.wait_for(due() - now(), [&, known = gone.size()] { return gone.size() > known; });
   };
-  return hedged_request(std::ssize(sources), Seconds(0), [&](Index i) {
+  const auto ask = [&](Index i) {
     if (sources[i].hedge_delay - head_start > 1)
       went.wait_for(kBeforeFarSources, [&] { return !gone.empty(); });
     const bool at_once = i == 0 && trusted == sources.begin();
@@ -47,7 +47,12 @@ Result<Buffer> PanelFetcher::fetch(const wire::GetPanel& request, std::vector<So
     for (Index passed = 0; passed < i; ++passed) late_.insert(sources[passed].worker);
     late_.erase(sources[i].worker);
     return bytes.value();
-  });
+  };
+  if (sources.empty()) return error(Code::not_found, "no worker has it");
+  std::vector<Way> ways;
+  for (Index i = 0; i < std::ssize(sources); ++i)
+    ways.push_back({std::nullopt, kAtOnce, std::bind_front(ask, i)});
+  return hedged_call(peers_, std::move(ways));
 }
 
 Bytes PanelFetcher::await_size(wire::GetPanel request, WorkerId source) {

@@ -102,14 +102,6 @@ Tiling Merger::tiling() const {
   return tiling;
 }
 
-std::vector<Index> Merger::first_positions() const {
-  std::vector<Index> firsts(survivors.size());
-  for (Index position = 0; const std::vector<Index>& groups : members) {
-    for (const Index g : groups) firsts[g] = std::exchange(position, position + survivors[g].size());
-  }
-  return firsts;
-}
-
 // The next matrix is D·S·D, so S⁻¹ = D·(D·S·D)⁻¹·D.
 template <Scalar T>
 Matrix<T> Merger::ascend(const Level& level, View<const T> y) const {

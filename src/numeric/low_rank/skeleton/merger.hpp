@@ -16,8 +16,6 @@ struct Merger {
   Index blocks() const { return std::ssize(members); }
   // Of the next matrix. It permutes nothing.
   Tiling tiling() const;
-  // By group: where its skeleton begins in the next matrix.
-  std::vector<Index> first_positions() const;
   // The next matrix's right-hand sides, from the level's; and its solution, back into the skeletons' rows.
   template <Scalar T>
   Matrix<T> ascend(const Level& level, View<const T> y) const;

@@ -38,6 +38,7 @@ class AskingAny : public testing::Test {
     const auto calls = rpc.serve<wire::GetAnalysis, wire::Done>([this, worker](const auto&, Buffer) {
       ++asked_[worker];
       sleep_for(work_);
+      ++finished_[worker];
       return With<wire::Done>{{}, Buffer::copy_of(members_[worker].address())};
     });
     world::sleep_forever();
@@ -50,7 +51,7 @@ class AskingAny : public testing::Test {
   world::World world_{1};
   std::vector<world::Node*> nodes_;
   std::vector<wire::GroupMember> members_;
-  std::array<Index, 4> asked_{};
+  std::array<Index, 4> asked_{}, finished_{};
   Seconds work_{0.01};
 };
 
@@ -116,6 +117,41 @@ TEST_F(AskingAny, FailsOnceEveryWorkerIsDeadOrLost) {
     EXPECT_EQ(peers.ask_any(kAll, kPatience, ask(peers)).error().code, Code::unavailable);
     nodes_[2]->resume();
   });
+}
+
+TEST_F(AskingAny, CancelsTheLosersWork) {
+  work_ = Seconds(30);
+  run([&](Peers& peers) {
+    const auto body = [&](WorkerId worker) {
+      return peers.call_revocably<wire::Done>(worker, wire::GetAnalysis())->payload;
+    };
+    peers.ask_any(kAll, {kPatience.quiet, Seconds(20)}, body).value();
+    sleep_for(2 * work_);
+  });
+  EXPECT_EQ(asked_, (std::array<Index, 4>{0, 1, 1, 0}));
+  EXPECT_EQ(finished_, (std::array<Index, 4>{0, 1, 0, 0}));
+}
+
+TEST_F(AskingAny, RepeatsOneCallInThreeIfAllAreLate) {
+  constexpr Index kCalls = 600, kReserve = 64;
+  work_ = Seconds(3);
+  run([&](Peers& peers) {
+    for_each_index(kCalls, 30, [&](Index) {
+      peers.ask_any(std::array<WorkerId, 2>{1, 2}, {kPatience.quiet, Seconds(1)}, ask(peers)).value();
+    }).value();
+  });
+  EXPECT_EQ(asked_[1], kCalls);
+  EXPECT_GT(asked_[2], kCalls / 4);
+  EXPECT_LT(asked_[2], kCalls / 2 + kReserve);
+}
+
+TEST_F(AskingAny, AsksTheOnlyWorkerAgainIfItsConnectionIsReset) {
+  work_ = Seconds(5);
+  run([&](Peers& peers) {
+    side_by_side([&] { EXPECT_EQ(peers.ask<wire::Done>(1, wire::GetAnalysis())->payload.view(), "first"); },
+                 [&] { sleep_for(Seconds(3)), nodes_[1]->network().abandon("caller"); });
+  });
+  EXPECT_EQ(asked_[1], 2);
 }
 
 TEST_F(AskingAny, DoesNotHideAConflictBehindAnotherAnswer) {

@@ -100,7 +100,7 @@ TEST_P(LostWorkers, ASilentDeathWhileRefiningEndsNoEpoch) {
   });
 }
 
-TEST_P(LostWorkers, ATransposedJobRepeatsOnlyThePassThatLostAWorker) {
+TEST_P(LostWorkers, ATransposedJobRepeatsAtMostThePassThatLostAWorker) {
   system.submission.options.set_transpose(true);
   cluster.run([&] {
     const Epoch epoch = start_and_await("refining").epoch();
@@ -110,7 +110,7 @@ TEST_P(LostWorkers, ATransposedJobRepeatsOnlyThePassThatLostAWorker) {
     ASSERT_TRUE(world::eventually(is_multiplying));
     cluster.world.node(other_worker()).lose_power();
     EXPECT_EQ(solved().epoch(), epoch);
-    EXPECT_TRUE(ran("solve.repeated_adjoint_pass"));
+    EXPECT_TRUE(ran("solve.asked_other_copy_of_late_part") || ran("solve.repeated_adjoint_pass"));
   });
 }
 

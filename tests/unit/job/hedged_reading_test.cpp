@@ -1,8 +1,6 @@
-#include "job/passes/hedged_pass.hpp"
+#include "job/passes/hedged_reading.hpp"
 
 #include <gtest/gtest.h>
-
-#include <numeric>
 
 #include "tests/world/world.hpp"
 
@@ -39,27 +37,30 @@ Seconds time_of_pass(Index parts_with_one_copy) {
     parts[part].readers = {home, (home + 1 + round % (kWorkers - 1)) % kWorkers};
     if (home == kSlow && round < parts_with_one_copy) parts[part].readers.pop_back();
   }
-  std::vector<WorkerId> all(kWorkers);
-  std::iota(all.begin(), all.end(), 0);
   Seconds took{};
-  std::set<Index> seen;
+  std::multiset<Index> seen;
   const auto pass = [&] {
     Peers peers(world.nodes()[0].rpc(), members, 0);
-    const BroadcastTree tree(peers, {1, 0, kMiB}, 1, Buffer::copy_of("x"), all);
     const Instant began = now();
-    run_hedged_pass(peers, parts, {}, tree, [&](WorkerId, std::span<const Index> given, const Buffer&) {
-      seen.insert(given.begin(), given.end());
-    });
+    const auto read = [&](const Reading& reading) {
+      wire::ReadParts request;
+      for (const Index part : reading.parts) request.add_parts()->set_index(part);
+      peers.call_revocably<wire::Done>(reading.reader, request).value();
+    };
+    for (const Reading& reading : read_hedged(peers, parts, {}, read))
+      seen.insert(reading.parts.begin(), reading.parts.end());
     took = now() - began;
   };
   world.run([&] { sleep_for(Seconds(0.001)), world.nodes()[0].try_run(pass).value(); });
-  EXPECT_EQ(seen.size(), parts.size());
+  for (Index part = 0; part < std::ssize(parts); ++part) EXPECT_EQ(seen.count(part), 1u);
   return took;
 }
 
-TEST(HedgedPass, TakesASlowReadersPartsFromTheirOtherCopies) { EXPECT_LT(time_of_pass(0), 2 * kUsualPass); }
+TEST(HedgedReading, TakesASlowReadersPartsFromTheirOtherCopies) {
+  EXPECT_LT(time_of_pass(0), 2 * kUsualPass);
+}
 
-TEST(HedgedPass, WaitsForASlowReaderOnlyAsLongAsThePartsTakeThatNobodyElseHas) {
+TEST(HedgedReading, WaitsForASlowReaderOnlyAsLongAsThePartsTakeThatNobodyElseHas) {
   EXPECT_LT(time_of_pass(2), 2 * kUsualPass + 2 * kSlowPass / kPartsOfEach);
 }
 
