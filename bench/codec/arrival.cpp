@@ -19,6 +19,7 @@
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 #include "numeric/low_rank/fine/strip.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
+#include "passes.hpp"
 #include "ratios/matrices.hpp"
 
 namespace farsolve::bench {
@@ -242,7 +243,7 @@ struct Options {
   double fine_tolerance = kSixDigits;
   std::string folder;
   Bytes memory_mb = 2048;
-  bool polished = false, only_order = false, only_rounds = false;
+  bool polished = false, only_order = false, only_rounds = false, passes = false;
 };
 
 template <numeric::Entry E>
@@ -270,6 +271,10 @@ void run(const Matrix& a, const Options& options) {
   const matrix::Rows rows(source, parts, 1);
   EventLoop loop;
   block_on(loop, [&] {
+    if (options.passes)
+      return time_passes<E>(
+          rows.others({parts.begin(), parts.begin() + std::min<Index>(2, std::ssize(parts))}),
+          matrix::in_stored_order(rows.shape(), analysis.scaling));
     if (!options.only_rounds)
       time_surveys<E>(rows.others({parts.begin(), parts.begin() + std::min<Index>(3, std::ssize(parts))}),
                       analysis);
@@ -300,6 +305,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--polished", options.polished);
   app.add_flag("--only-order", options.only_order);
   app.add_flag("--only-rounds", options.only_rounds);
+  app.add_flag("--passes", options.passes, "Times products with two of those strips instead");
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const bench::Matrix a = bench::example(options.example, options.n, 1);

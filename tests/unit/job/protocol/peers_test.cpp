@@ -148,8 +148,15 @@ TEST_F(AskingAny, RepeatsOneCallInThreeIfAllAreLate) {
 TEST_F(AskingAny, AsksTheOnlyWorkerAgainIfItsConnectionIsReset) {
   work_ = Seconds(5);
   run([&](Peers& peers) {
+    const auto reset = [&] {
+      sleep_for(Seconds(3));
+      world_.conditions().reset_chance = 1;
+      peers.tell(1, wire::Ping(), {}, Priority::urgent);
+      sleep_for(Seconds(0.02));
+      world_.conditions().reset_chance = 0;
+    };
     side_by_side([&] { EXPECT_EQ(peers.ask<wire::Done>(1, wire::GetAnalysis())->payload.view(), "first"); },
-                 [&] { sleep_for(Seconds(3)), nodes_[1]->network().abandon("caller"); });
+                 reset);
   });
   EXPECT_EQ(asked_[1], 2);
 }
