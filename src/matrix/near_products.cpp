@@ -183,11 +183,12 @@ Matrix<E> joined(std::span<const View<const E>> xs, Index first, Index count, In
 
 template <numeric::Entry E>
 void add_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scaling,
-                std::span<const View<const E>> xs, numeric::Summation summation, const TileScan& scan,
+                std::span<const View<const E>> xs, numeric::Summation summation, Stretch stretch,
                 const numeric::Products<E>& sums) {
   std::vector<double> room;
   const auto take = [&](const Piece& piece) {
-    const Matrix<E> run = joined<E>(xs, piece.first_col, piece.cols, sums.signed_sum.cols);
+    const Matrix<E> run =
+        joined<E>(xs, piece.first_col - stretch.first_col, piece.cols, sums.signed_sum.cols);
     const numeric::Products<E> terms = piece.factors
                                            ? multiply_by_factors<E>(piece, scaling, Op::plain, run)
                                            : multiply_exactly<E>(as_tile(piece, room), scaling, run);
@@ -196,7 +197,7 @@ void add_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scal
   };
   const double largest_error =
       kLargestError * (summation == numeric::Summation::coarse ? numeric::kCoarseness : 1);
-  TileScan overlapping = scan;
+  TileScan overlapping = stretch.scan();
   overlapping.may_overlap = true;
   rows.source().for_each_piece(part, std::bind_front(serves, std::cref(scaling), Op::plain, largest_error),
                                take, overlapping);
@@ -205,14 +206,14 @@ void add_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scal
 template <numeric::Entry E>
 std::vector<Buffer> multiply_nearly(const Rows& rows, std::span<const Part> parts,
                                     const numeric::Scaling& scaling, std::span<const View<const E>> xs,
-                                    numeric::Summation summation) {
+                                    numeric::Summation summation, Stretch stretch) {
   Index width = 0;
   for (const View<const E>& x : xs) width += x.cols;
   std::vector<Buffer> results;
   for (const Part& part : parts) {
     const auto all =
         numeric::Products<E>::zeros(rows.shape().rows_in(part.index), width, numeric::Summation::doubled);
-    add_nearly<E>(rows, part, scaling, xs, summation, {}, all);
+    add_nearly<E>(rows, part, scaling, xs, summation, stretch, all);
     numeric::move_into(as_reals(View<E>(all.signed_sum)), as_reals(View<E>(all.remainder)));
     for (Index first = 0; const View<const E>& x : xs) {
       const numeric::Products<E> own = all.columns(std::exchange(first, first + x.cols), x.cols);
@@ -238,13 +239,13 @@ void multiply_adjoint_nearly(const Rows& rows, const Part& part, const numeric::
 
 #define INSTANTIATE(E)                                                                                     \
   template void add_nearly<E>(const Rows&, const Part&, const numeric::Scaling&,                           \
-                              std::span<const View<const E>>, numeric::Summation, const TileScan&,         \
+                              std::span<const View<const E>>, numeric::Summation, Stretch,                 \
                               const numeric::Products<E>&);                                                \
   template void multiply_adjoint_nearly<E>(const Rows&, const Part&, const numeric::Scaling&,              \
                                            numeric::In<E>, const TileVisitor&, const TakeSums<E>&);        \
   template std::vector<Buffer> multiply_nearly<E>(const Rows&, std::span<const Part>,                      \
                                                   const numeric::Scaling&, std::span<const View<const E>>, \
-                                                  numeric::Summation);
+                                                  numeric::Summation, Stretch);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::matrix

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "matrix/rows.hpp"
+#include "matrix/stretch.hpp"
 #include "numeric/system/products.hpp"
 
 // Products with a coded matrix by its tiles' own factors, wherever those claim to be good to nearly the last
@@ -12,13 +13,14 @@ namespace farsolve::matrix {
 template <numeric::Entry E>
 std::vector<Buffer> multiply_nearly(const Rows& rows, std::span<const Part> parts,
                                     const numeric::Scaling& scaling,
-                                    std::span<const numeric::View<const E>> xs, numeric::Summation summation);
+                                    std::span<const numeric::View<const E>> xs, numeric::Summation summation,
+                                    Stretch stretch = {});
 
-// Adds the terms of some of its tiles to doubled sums, which have a column for each of the X's.
+// Adds the terms of a stretch to doubled sums, which have a column for each of the X's.
 template <numeric::Entry E>
 void add_nearly(const Rows& rows, const Part& part, const numeric::Scaling& scaling,
-                std::span<const numeric::View<const E>> xs, numeric::Summation summation,
-                const TileScan& scan, const numeric::Products<E>& sums);
+                std::span<const numeric::View<const E>> xs, numeric::Summation summation, Stretch stretch,
+                const numeric::Products<E>& sums);
 
 template <numeric::Entry E>
 using TakeSums = std::function<void(Index first_row, const numeric::Products<E>&)>;

@@ -29,14 +29,15 @@ class Sums {
   }
   ProductViews<E> views() const { return views(0, rows_); }
 
-  // Once the views have the tile's product. The last tile leaves the whole product there.
-  void take(const Tile& tile, Index n) {
+  // Once the views have the tile's product. The last tile leaves the whole product there. It begins at row
+  // `first` of the n that X has.
+  void take(const Tile& tile, Index first, Index n) {
     require(tile.rows == rows_, "a tile has all the rows of its part, unless it has all their columns");
-    if (tile.first_col == 0) totals_.assign(rows_ * cols_, {});
+    if (first == 0) totals_.assign(rows_ * cols_, {});
     const auto [signed_sum, absolute_sum] = views();
     for (Index i = 0; i < rows_ * cols_; ++i)
       totals_[i].with_signs += signed_sum.data[i], totals_[i].absolute += absolute_sum.data[i];
-    for (Index i = 0; tile.first_col + tile.cols == n && i < rows_ * cols_; ++i)
+    for (Index i = 0; first + tile.cols == n && i < rows_ * cols_; ++i)
       signed_sum.data[i] = E(totals_[i].with_signs), absolute_sum.data[i] = double(totals_[i].absolute);
   }
 
@@ -48,15 +49,16 @@ class Sums {
   std::vector<numeric::RowSums<E>> totals_;
 };
 
-// Shows a strip in tiles of about kWideTileBytes, which only its shape decides.
-void scan_wide_tiles(const Rows& rows, const Part& part, const TileVisitor& visit) {
+// Shows a strip in tiles of about kWideTileBytes, which only its shape and the stretch decide.
+void scan_wide_tiles(const Rows& rows, const Part& part, Stretch stretch, const TileVisitor& visit) {
   const Shape& shape = rows.shape();
+  const Index end_col = stretch.first_col + stretch.cols(shape.n);
   const Index height = shape.rows_in(part.index), numbers = numbers_per_entry(shape.dtype);
   const Index width = ceil_div(shape.n, ceil_div(height * shape.row_size(), kWideTileBytes));
   const Buffer bytes = Buffer::allocate(height * width * entry_bytes(shape.dtype));
-  rows.scan_tiles(part, [&](const Tile& tile) {
+  const auto gather = [&](const Tile& tile) {
     for (Index first = tile.first_col, end; first < tile.first_col + tile.cols; first = end) {
-      const Index left = first / width * width, cols = std::min(width, shape.n - left);
+      const Index left = first - (first - stretch.first_col) % width, cols = std::min(width, end_col - left);
       const std::span<double> wide = bytes.as<double>().first(height * cols * numbers);
       end = std::min(left + cols, tile.first_col + tile.cols);
       for (Index i = 0; i < height; ++i)
@@ -64,20 +66,21 @@ void scan_wide_tiles(const Rows& rows, const Part& part, const TileVisitor& visi
                     (end - first) * numbers, &wide[(i * cols + first - left) * numbers]);
       if (end == left + cols) visit({tile.first_row, height, left, cols, wide});
     }
-  });
+  };
+  rows.scan_tiles(part, gather, stretch.scan());
 }
 
 template <numeric::Entry E>
-void multiply_tile(const Tile& tile, const numeric::Scaling& scaling, std::span<const View<const E>> xs,
-                   std::span<Sums<E>> sums, bool only_signed) {
+void multiply_tile(const Tile& tile, Index first, const numeric::Scaling& scaling,
+                   std::span<const View<const E>> xs, std::span<Sums<E>> sums, bool only_signed) {
   std::vector<View<const E>> runs;
   std::vector<ProductViews<E>> views;
-  for (const View<const E>& x : xs) runs.push_back(x.row_range(tile.first_col, tile.first_col + tile.cols));
+  for (const View<const E>& x : xs) runs.push_back(x.row_range(first, first + tile.cols));
   for (const Sums<E>& one : sums) views.push_back(one.views());
   numeric::multiply_together<E>(scaling_of(tile, scaling),
                                 std::array{numeric::PlacedRows<E>{0, entries_of<E>(tile)}}, runs, views,
                                 only_signed);
-  for (Sums<E>& one : sums) one.take(tile, xs[0].rows);
+  for (Sums<E>& one : sums) one.take(tile, first, xs[0].rows);
 }
 
 }  // namespace
@@ -95,7 +98,7 @@ Buffer multiply(const Rows& rows, const Part& part, const numeric::Scaling& scal
     numeric::multiply_rows<E>(scaling_of(tile, scaling), 0, entries_of<E>(tile),
                               x.row_range(tile.first_col, tile.first_col + tile.cols), signed_sum,
                               absolute_sum);
-    sums.take(tile, x.rows);
+    sums.take(tile, tile.first_col, x.rows);
   });
   return sums.bytes();
 }
@@ -104,7 +107,7 @@ Buffer multiply(const Rows& rows, const Part& part, const numeric::Scaling& scal
 template <numeric::Entry E>
 std::vector<Buffer> multiply_together(const Rows& rows, std::span<const Part> parts,
                                       const numeric::Scaling& scaling, std::span<const View<const E>> xs,
-                                      bool only_signed) {
+                                      bool only_signed, Stretch stretch) {
   const Shape& shape = rows.shape();
   std::vector<Sums<E>> sums;
   for (const Part& part : parts) {
@@ -113,8 +116,9 @@ std::vector<Buffer> multiply_together(const Rows& rows, std::span<const Part> pa
   if (shape.is_coded()) {
     for (std::size_t i = 0; i < parts.size(); ++i) {
       const auto of_part = std::span(sums).subspan(i * xs.size(), xs.size());
-      scan_wide_tiles(rows, parts[i],
-                      [&](const Tile& tile) { multiply_tile<E>(tile, scaling, xs, of_part, only_signed); });
+      scan_wide_tiles(rows, parts[i], stretch, [&](const Tile& tile) {
+        multiply_tile<E>(tile, tile.first_col - stretch.first_col, scaling, xs, of_part, only_signed);
+      });
     }
   } else {
     std::vector<Buffer> stored;
@@ -137,20 +141,22 @@ std::vector<Buffer> multiply_together(const Rows& rows, std::span<const Part> pa
 
 template <numeric::Entry E>
 std::vector<Buffer> multiply_doubled(const Rows& rows, std::span<const Part> parts,
-                                     const numeric::Scaling& scaling, std::span<const View<const E>> xs) {
+                                     const numeric::Scaling& scaling, std::span<const View<const E>> xs,
+                                     Stretch stretch) {
   std::vector<Buffer> results;
   for (const Part& part : parts) {
     std::vector<numeric::Products<E>> sums;
     for (const View<const E>& x : xs)
       sums.push_back(
           numeric::Products<E>::zeros(rows.shape().rows_in(part.index), x.cols, numeric::Summation::doubled));
-    rows.scan_tiles(part, [&](const Tile& tile) {
+    const auto add = [&](const Tile& tile) {
       const numeric::Scaling of_tile = scaling_of(tile, scaling);
+      const Index first = tile.first_col - stretch.first_col;
       for (std::size_t i = 0; i < xs.size(); ++i)
         numeric::multiply_rows_into<E>(of_tile, {0, entries_of<E>(tile)},
-                                       xs[i].row_range(tile.first_col, tile.first_col + tile.cols), sums[i],
-                                       0);
-    });
+                                       xs[i].row_range(first, first + tile.cols), sums[i], 0);
+    };
+    rows.scan_tiles(part, add, stretch.scan());
     for (const auto& [signed_sum, absolute_sum, remainder] : sums)
       results.push_back(
           concatenate(std::array{signed_sum.buffer(), absolute_sum.buffer(), remainder.buffer()}));
@@ -159,11 +165,12 @@ std::vector<Buffer> multiply_doubled(const Rows& rows, std::span<const Part> par
 }
 
 #define INSTANTIATE(E)                                                                                       \
-  template std::vector<Buffer> multiply_doubled<E>(const Rows&, std::span<const Part>,                       \
-                                                   const numeric::Scaling&, std::span<const View<const E>>); \
+  template std::vector<Buffer> multiply_doubled<E>(                                                          \
+      const Rows&, std::span<const Part>, const numeric::Scaling&, std::span<const View<const E>>, Stretch); \
   template Buffer multiply<E>(const Rows&, const Part&, const numeric::Scaling&, numeric::In<E>);            \
-  template std::vector<Buffer> multiply_together<E>(                                                         \
-      const Rows&, std::span<const Part>, const numeric::Scaling&, std::span<const View<const E>>, bool);
+  template std::vector<Buffer> multiply_together<E>(const Rows&, std::span<const Part>,                      \
+                                                    const numeric::Scaling&, std::span<const View<const E>>, \
+                                                    bool, Stretch);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "matrix/rows.hpp"
+#include "matrix/stretch.hpp"
 #include "numeric/system/products.hpp"
 
 // Products of parts with an X. Its rows, and the scaling's exponents, are by the positions of A's columns.
@@ -19,12 +20,13 @@ Buffer multiply(const Rows& rows, const Part& part, const numeric::Scaling& scal
 template <numeric::Entry E>
 std::vector<Buffer> multiply_together(const Rows& rows, std::span<const Part> parts,
                                       const numeric::Scaling& scaling,
-                                      std::span<const numeric::View<const E>> xs, bool only_signed);
+                                      std::span<const numeric::View<const E>> xs, bool only_signed,
+                                      Stretch stretch = {});
 
 // Likewise, with twice the digits. The remainders follow the absolute sums.
 template <numeric::Entry E>
 std::vector<Buffer> multiply_doubled(const Rows& rows, std::span<const Part> parts,
                                      const numeric::Scaling& scaling,
-                                     std::span<const numeric::View<const E>> xs);
+                                     std::span<const numeric::View<const E>> xs, Stretch stretch = {});
 
 }  // namespace farsolve::matrix

@@ -27,10 +27,10 @@ SharedScan::SharedScan(const Rows& rows, Index threads, Bytes memory)
 template <numeric::Entry E>
 std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
                                              const numeric::Matrix<E>& x, numeric::Summation summation,
-                                             Company company) {
+                                             Company company, Stretch stretch) {
   if (parts.empty()) return {};
-  await_company(company, parts[0].index);
-  const auto own = std::make_shared<Product>(Product{x.buffer(), summation});
+  await_company(company, parts[0].index, stretch);
+  const auto own = std::make_shared<Product>(Product{x.buffer(), summation, stretch});
   for (const Part& part : parts) own->unclaimed.emplace(part.index, part.showing(nullptr));
   const auto complete = [&, count = own->unclaimed.size()] { return own->results.size() == count; };
   products_.push_back(own);
@@ -52,9 +52,9 @@ std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const 
 }
 
 // Products that came one by one would keep the scan going for ever, each with a few columns.
-void SharedScan::await_company(Company company, Index first_part) {
+void SharedScan::await_company(Company company, Index first_part, Stretch stretch) {
   if (company.size <= 1) return;
-  Arrivals& arrivals = arrivals_[{company.departure, first_part}];
+  Arrivals& arrivals = arrivals_[{company.departure, first_part, stretch.first_band}];
   arrivals = {arrivals.count + 1, now()};
   const auto is_whole = [&] { return arrivals.count >= company.size; };
   if (is_whole()) return arrived_.notify();
@@ -80,7 +80,7 @@ SharedScan::Group SharedScan::claim() {
     const Part part = (next == leader->unclaimed.end() ? leader->unclaimed.begin() : next)->second;
     std::vector<std::shared_ptr<Product>> wanting;
     std::ranges::copy_if(products_, std::back_inserter(wanting), [&](const auto& product) {
-      return product->unclaimed.contains(part.index) && product->kernel() == leader->kernel();
+      return product->unclaimed.contains(part.index) && product->shares_reads_with(*leader);
     });
     if (!group.parts.empty() && wanting != group.products) break;
     group.products = wanting;
@@ -106,10 +106,11 @@ void SharedScan::release(const Group& group) {
 template <numeric::Entry E>
 void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
   if (group.products.size() > 1) probe("matrix.shared_a_read");
-  const Shape& shape = rows_.shape();
+  const Stretch stretch = group.products[0]->stretch;
+  const Index cols = stretch.cols(rows_.shape().n);
   std::vector<numeric::View<const E>> xs;
   for (const auto& product : group.products)
-    xs.push_back(numeric::Matrix<E>(product->x, shape.n, product->x.size() / shape.row_size()));
+    xs.push_back(numeric::Matrix<E>(product->x, cols, product->x.size() / (cols * Bytes(sizeof(E)))));
   const bool only_signed = std::ranges::all_of(group.products, [](const auto& product) {
     return product->summation == numeric::Summation::only_signed;
   });
@@ -119,9 +120,10 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
   for (const Part& part : group.parts)
     parts.push_back(part.showing(is_by_factors(kernel) ? nullptr : &shown[part.index]));
   const std::vector<Buffer> results =
-      is_by_factors(kernel)                   ? multiply_nearly<E>(rows_, parts, scaling, xs, kernel)
-      : kernel == numeric::Summation::doubled ? multiply_doubled<E>(rows_, parts, scaling, xs)
-                                              : multiply_together<E>(rows_, parts, scaling, xs, only_signed);
+      is_by_factors(kernel) ? multiply_nearly<E>(rows_, parts, scaling, xs, kernel, stretch)
+      : kernel == numeric::Summation::doubled
+          ? multiply_doubled<E>(rows_, parts, scaling, xs, stretch)
+          : multiply_together<E>(rows_, parts, scaling, xs, only_signed, stretch);
   for (auto result = results.begin(); const Part& part : group.parts) {
     for (const auto& product : group.products)
       product->results[part.index] = *result++, product->shown[part.index] = shown[part.index];
@@ -131,7 +133,7 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
 #define INSTANTIATE(E)                                                                                     \
   template std::map<Index, Buffer> SharedScan::multiply<E>(std::span<const Part>, const numeric::Scaling&, \
                                                            const numeric::Matrix<E>&, numeric::Summation,  \
-                                                           Company);
+                                                           Company, Stretch);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "matrix/rows.hpp"
+#include "matrix/stretch.hpp"
 #include "numeric/system/products.hpp"
 
 namespace farsolve::matrix {
@@ -26,8 +27,8 @@ class SharedScan {
   // waits for its company first. See also Part::shown.
   template <numeric::Entry E>
   std::map<Index, Buffer> multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
-                                   const numeric::Matrix<E>& x, numeric::Summation summation,
-                                   Company company);
+                                   const numeric::Matrix<E>& x, numeric::Summation summation, Company company,
+                                   Stretch stretch = {});
   static bool has_own_kernel(numeric::Summation summation) {
     return summation == numeric::Summation::doubled || is_by_factors(summation);
   }
@@ -36,11 +37,14 @@ class SharedScan {
   struct Product {
     Buffer x;
     numeric::Summation summation;
+    Stretch stretch;
     std::map<Index, Part> unclaimed;
     std::map<Index, Buffer> results;
     std::map<Index, Digest> shown;  // by the read that gave those
 
-    // Products with the same one can share a read.
+    bool shares_reads_with(const Product& other) const {
+      return kernel() == other.kernel() && stretch == other.stretch;
+    }
     numeric::Summation kernel() const {
       return has_own_kernel(summation) ? summation : numeric::Summation::working;
     }
@@ -56,7 +60,7 @@ class SharedScan {
     Instant last{};
   };
 
-  void await_company(Company company, Index first_part);
+  void await_company(Company company, Index first_part, Stretch stretch);
   bool has_work() const;
   Group claim();
   void release(const Group& group);
@@ -68,7 +72,7 @@ class SharedScan {
   std::list<std::shared_ptr<Product>> products_;
   Index groups_ = 0;  // under way
   Index next_part_ = 0;
-  std::map<std::pair<Index, Index>, Arrivals> arrivals_;  // by departure and first part
+  std::map<std::array<Index, 3>, Arrivals> arrivals_;  // by departure, first part and first band
   Signal changed_, arrived_;
 };
 

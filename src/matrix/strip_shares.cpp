@@ -71,7 +71,11 @@ Buffer StripShares::multiply(const Rows& rows, const Part& part, const numeric::
     std::ranges::fill(share.sums.as<double>(), 0);
     const Products<E> sums = sums_in<E>(share.sums, height, x.cols);
     if (is_by_factors(summation)) {
-      add_nearly<E>(rows, part, scaling, {&x, 1}, summation, scan, sums);
+      const codec::Cut& cut = *rows.source().cut();
+      const auto start = [&](Index band) { return cut.cols().start(cut.first_cluster(band)); };
+      const Stretch stretch{scan.first_band, scan.end_band, start(scan.first_band), start(scan.end_band)};
+      const View<const E> run = x.row_range(stretch.first_col, stretch.end_col);
+      add_nearly<E>(rows, part, scaling, {&run, 1}, summation, stretch, sums);
     } else {
       const auto add = [&](const Tile& tile) { add_tile<E>(tile, scaling, x, sums); };
       rows.scan_tiles(part.showing(&share.content), add, scan);

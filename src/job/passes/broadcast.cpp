@@ -65,7 +65,7 @@ class Cells {
 }  // namespace
 
 BroadcastTree::BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes,
-                             const std::vector<WorkerId>& workers, Bytes expanded_size)
+                             const std::vector<WorkerId>& workers, Bytes expanded_size, Index half)
     : bytes_(std::move(bytes)) {
   common_.set_epoch(stream.epoch);
   common_.set_stream(stream.number);
@@ -75,6 +75,7 @@ BroadcastTree::BroadcastTree(const Peers& peers, Stream stream, Index pass, Buff
   common_.set_chunk_size(std::max({kSmallestChunk, stream.chunk_size / kMostCuts,
                                    std::min(ceil_div(bytes_.size(), kCellSize), stream.chunk_size)}));
   common_.set_expanded_size(expanded_size);
+  common_.set_half(half);
   if (bytes_.size() * std::ssize(workers) <= kMostDirectChunks * stream.chunk_size) return;
   std::string& relays = *common_.mutable_relays();
   relays.resize(ceil_div(peers.size(), 8));
@@ -204,14 +205,14 @@ std::shared_ptr<Broadcast::Vector> Broadcast::vector_of(const wire::Shared& shar
   validate(is_stream(peers_, shared.stream()) && is_below(shared.root(), peers_.size()) &&
                shared.pass() > 0 && shared.chunk_size() >= kSmallestChunk &&
                shared.chunk_size() < kLargestSize && is_below(shared.size(), kLargestSize) &&
-               is_below(shared.expanded_size(), kLargestSize),
+               is_below(shared.expanded_size(), kLargestSize) && is_below(shared.half(), 3),
            "a peer shares bytes in chunks");
-  std::shared_ptr<Vector>& latest = latest_[shared.stream()];
-  if (!latest || shared.pass() > latest->shared().pass()) {
-    if (latest) latest->end();
-    latest = std::make_shared<Vector>(peers_, passed_by_, shared);
+  for (std::shared_ptr<Vector>& known : latest_[shared.stream()]) {
+    if (known && shared.pass() < known->shared().pass()) throw superseded(shared.pass());
+    if (known && shared.pass() > known->shared().pass()) std::exchange(known, nullptr)->end();
   }
-  if (shared.pass() < latest->shared().pass()) throw superseded(shared.pass());
+  std::shared_ptr<Vector>& latest = latest_[shared.stream()][shared.half()];
+  if (!latest) latest = std::make_shared<Vector>(peers_, passed_by_, shared);
   validate(latest->shared().size() == shared.size(), "a pass shares one thing");
   return latest;
 }

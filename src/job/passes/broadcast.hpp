@@ -30,9 +30,9 @@ inline bool is_stream(const Peers& peers, Index number) {
 class BroadcastTree {
  public:
   // The `workers` relay. Others fetch the bytes if they are given work. With an `expanded_size`, the bytes
-  // are compact numbers.
+  // are compact numbers. A pass may share two things, as its first and its second `half`.
   BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes,
-                const std::vector<WorkerId>& workers, Bytes expanded_size = 0);
+                const std::vector<WorkerId>& workers, Bytes expanded_size = 0, Index half = 0);
 
   Index pass() const { return common_.pass(); }
   Index stream() const { return common_.stream(); }
@@ -54,6 +54,7 @@ class Broadcast {
   void take_whole(const wire::Shared& request, const Buffer& payload);
   // Fetches it if need be.
   Buffer chunk(const wire::GetChunk& request);
+  // For a root of an earlier release, which does not withdraw its calls.
   void end(const wire::Shared& pass);
   // Throws once that was called, or a later pass has begun.
   [[noreturn]] void await_end_of(const wire::Shared& request);
@@ -64,8 +65,8 @@ class Broadcast {
   std::shared_ptr<Vector> vector_of(const wire::Shared& shared);
 
   Peers& peers_;
-  std::map<Index, std::shared_ptr<Vector>> latest_;  // by stream
-  std::map<WorkerId, Instant> passed_by_;            // when another relay was last quicker
+  std::map<Index, std::array<std::shared_ptr<Vector>, 3>> latest_;  // by stream and half
+  std::map<WorkerId, Instant> passed_by_;                           // when another relay was last quicker
   Semaphore under_way_;
 };
 

@@ -12,6 +12,7 @@
 #include "job/passes/input_reader.hpp"
 #include "job/passes/scale_sums.hpp"
 #include "matrix/sources/part_blocks.hpp"
+#include "numeric/system/adjoint_products.hpp"
 #include "numeric/system/plain_product.hpp"
 
 namespace farsolve::job {
@@ -149,9 +150,9 @@ BroadcastTree DistributedMatrix::share(Buffer bytes, const std::vector<WorkerId>
 }
 
 // A worker with few parts has been slow, so it does not relay either.
-std::vector<WorkerId> DistributedMatrix::main_readers() const {
+std::vector<WorkerId> DistributedMatrix::main_readers(std::span<const PlacedPart> parts) const {
   std::vector<Index> counts(peers_.size());
-  for (const PlacedPart& part : parts_) {
+  for (const PlacedPart& part : parts) {
     const auto reader =
         std::ranges::find_if(part.readers, [this](WorkerId one) { return !peers_.is_lost(one); });
     if (reader != part.readers.end()) ++counts[*reader];
@@ -163,28 +164,39 @@ std::vector<WorkerId> DistributedMatrix::main_readers() const {
   return readers;
 }
 
-void DistributedMatrix::read_parts(wire::ReadParts common, Buffer shared, Bytes result_row_size,
+// All members of a company must choose alike, whatever else has changed the order of their readers.
+std::vector<PlacedPart> DistributedMatrix::parts_for_half(Index half) const {
+  std::vector<PlacedPart> parts = parts_;
+  for (PlacedPart& part : parts) {
+    std::ranges::sort(part.readers);
+    if (half == 2) std::ranges::reverse(part.readers);
+  }
+  return parts;
+}
+
+void DistributedMatrix::read_parts(wire::ReadParts common, Index pass, const Buffer& shared, Index half,
+                                   Bytes result_row_size,
                                    const std::function<void(Index, const Buffer&)>& take,
                                    const Proof* proof) {
   validate(std::ssize(parts_) == shape_.parts(), "the parts have readers");
-  const auto turn = reading_.acquire();
   std::optional<Buffer> narrow;
   const std::optional<Summation> summation = summation_of(common);
   const bool is_product = summation.has_value(), is_light = is_product && is_by_factors(*summation);
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
-  // A copy, since it may be replaced while it waits.
-  if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene(is_light);
   const bool is_shared = twins_share_ && (common.task() == wire::ReadParts::MULTIPLY || is_light) &&
                          !common.has_company() &&
                          shared.size() <= matrix::kMostSharedColumns * shape_.row_size() &&
                          matrix::blocks_of(decode(parts_[0].block)).size() > 1;
   if (is_shared) common.set_sharing(wire::ReadParts::FORWARDS);
-  const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
+  const std::vector<PlacedPart> of_half = half > 0 ? parts_for_half(half) : std::vector<PlacedPart>();
+  const std::span<const PlacedPart> parts = half > 0 ? of_half : parts_;
+  const BroadcastTree tree(peers_, stream_, pass, narrow.value_or(shared), main_readers(parts),
+                           narrow ? shared.size() : 0, half);
   const Hedging hedging{
       .rules = common.has_company() ? Lateness::Rules(Lateness::kInCompany) : Lateness::kAlone,
       .twins_share = is_shared};
   const std::vector<Reading> readings = read_with(
-      common, tree, parts_, hedging, proof, [&](const Reading& reading, const With<wire::PartsRead>& reply) {
+      common, tree, parts, hedging, proof, [&](const Reading& reading, const With<wire::PartsRead>& reply) {
         Buffer results = reply.payload;
         for (const Index part : reading.parts) {
           const Bytes size = shape_.rows_in(part) * result_row_size;
@@ -338,7 +350,7 @@ void DistributedMatrix::read_and_gather(const wire::ReadParts& common, const Buf
       hedging_of_sums(parts, size, peers_.size() * std::max(kFurtherSums, kFurtherSumBytes / size));
   for (Index breaks = 0;; probe("solve.repeated_adjoint_pass")) {
     const Instant began = now();
-    const BroadcastTree tree = share(shared, main_readers());
+    const BroadcastTree tree = share(shared, main_readers(parts));
     std::set<WorkerId> with_one_sum;  // of an earlier release
     std::vector<Index> calls(peers_.size());
     std::vector<Reading> readings;
@@ -427,7 +439,9 @@ Buffer DistributedMatrix::read_all_parts(wire::ReadParts::Task task, const Buffe
     };
     wire::ReadParts common;
     common.set_task(task);
-    for (Index breaks = 0; !try_pass([&] { read_parts(common, shared, result_row_size, take); }, breaks);)
+    const auto turn = reading_.acquire();
+    for (Index breaks = 0;
+         !try_pass([&] { read_parts(common, ++passes_, shared, 0, result_row_size, take); }, breaks);)
       continue;
     return all;
   });
@@ -526,22 +540,45 @@ std::optional<numeric::Products<E>> DistributedMatrix::multiply_unscaled(const n
 }
 
 template <numeric::Entry E>
-numeric::Products<E> DistributedMatrix::multiply_as(const wire::ReadParts& common,
-                                                    const numeric::Scaling& scaling, View<const E> x) {
+numeric::Products<E> DistributedMatrix::multiply_as(wire::ReadParts common, const numeric::Scaling& scaling,
+                                                    View<const E> x) {
+  refuse_if_disproved();
+  const auto turn = reading_.acquire();
+  const Matrix<E> placed = by_positions(x, shape_.cols);
+  // Copies, since they may be replaced while it waits.
+  const Convene convene = convene_;
+  const std::optional<matrix::Halves> halves = halves_;
+  if (convene) *common.mutable_company() = convene(is_by_factors(summation_of(common).value()));
+  const Index pass = ++passes_, count = halves && common.company().halves() ? 2 : 1;
+  std::vector<numeric::Products<E>> terms(count);
+  const Status read = for_each_index(count, count, [&](Index i) {
+    const matrix::Stretch stretch = count > 1 ? (*halves)[i] : matrix::Stretch();
+    const Matrix<E> run =
+        count > 1 ? Matrix<E>::copy_of(placed.row_range(stretch.first_col, stretch.end_col)) : placed;
+    terms[i] = multiply_stretch(common, pass, scaling, run, count > 1 ? i + 1 : 0, stretch);
+  });
+  refuse_if_disproved();
+  read.value();
+  if (count > 1)
+    probe("solve.multiplied_in_halves"), offload(Lane::step, [&] { terms[0] = numeric::sum_of<E>(terms); });
+  return terms[0];
+}
+
+template <numeric::Entry E>
+numeric::Products<E> DistributedMatrix::multiply_stretch(const wire::ReadParts& common, Index pass,
+                                                         const numeric::Scaling& scaling, const Matrix<E>& x,
+                                                         Index half, matrix::Stretch stretch) {
   const Summation summation = summation_of(common).value();
-  const bool doubled = summation == Summation::doubled;
-  const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}, {x.rows, doubled ? x.cols : 0}};
+  const Index n = shape_.n;
+  const numeric::Products<E> products{
+      {n, x.cols}, {n, x.cols}, {n, summation == Summation::doubled ? x.cols : 0}};
   if (summation == Summation::only_signed)
     std::ranges::fill(products.absolute_sum.buffer().template as<double>(), 0);
   const auto take = [&](Index part, const Buffer& result) {
     place_rows(unpack<E>(result, shape_.rows_in(part), x.cols, summation), products, shape_.rows_of(part));
   };
-  const Buffer shared = by_positions(x, shape_.cols).buffer();
-  const Proof proof = proof_of(scaling, shared, summation);
-  const Status read =
-      capture([&] { read_parts(common, shared, x.cols * bytes_per_sum<E>(summation), take, &proof); });
-  refuse_if_disproved();
-  read.value();
+  const Proof proof = proof_of(scaling, x.buffer(), summation).of_bands(stretch.first_band, stretch.end_band);
+  read_parts(common, pass, x.buffer(), half, x.cols * bytes_per_sum<E>(summation), take, &proof);
   return products;
 }
 

@@ -6,6 +6,7 @@
 #include "job/passes/open_source.hpp"
 #include "job/passes/proof.hpp"
 #include "matrix/rows.hpp"
+#include "matrix/stretch.hpp"
 #include "numeric/stated_scaling.hpp"
 #include "numeric/system/products.hpp"
 
@@ -39,7 +40,11 @@ class DistributedMatrix {
   void move(const PlacedPart& part) { parts_.at(part.block.index()) = part; }
   // Unless it is empty, `convene` waits until a product with A may set out, and gives its company.
   using Convene = std::function<wire::Company(bool is_light)>;
-  void keep_company(Convene convene) { convene_ = std::move(convene); }
+  // Where a company says so, each holder of a strip multiplies by one of these `halves` of its columns. So it
+  // needs only half of X, and the two have equal work.
+  void keep_company(Convene convene, std::optional<matrix::Halves> halves = {}) {
+    convene_ = std::move(convene), halves_ = halves;
+  }
   // For the coordinator, if the matrix is coded and has no patches. See matrix/strip_shares.hpp.
   void let_twins_share() { twins_share_ = true; }
   // One pass by the whole group.
@@ -76,12 +81,18 @@ class DistributedMatrix {
 
  private:
   template <numeric::Entry E>
-  numeric::Products<E> multiply_as(const wire::ReadParts& common, const numeric::Scaling& scaling,
+  numeric::Products<E> multiply_as(wire::ReadParts common, const numeric::Scaling& scaling,
                                    numeric::View<const E> x);
   using Deal = std::map<WorkerId, std::vector<const PlacedPart*>>;  // to all workers that are not lost
 
-  // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.
-  void read_parts(wire::ReadParts common, Buffer shared, Bytes result_row_size,
+  template <numeric::Entry E>
+  numeric::Products<E> multiply_stretch(const wire::ReadParts& common, Index pass,
+                                        const numeric::Scaling& scaling, const numeric::Matrix<E>& x,
+                                        Index half, matrix::Stretch stretch);
+
+  // Of whole rows if `half` is zero. `take` is given each part's result, which has so many bytes for each
+  // row. It may see a part twice.
+  void read_parts(wire::ReadParts common, Index pass, const Buffer& shared, Index half, Bytes result_row_size,
                   const std::function<void(Index part, const Buffer& result)>& take,
                   const Proof* proof = nullptr);
   using TakeReply = std::function<void(const Reading&, const With<wire::PartsRead>&)>;
@@ -102,7 +113,8 @@ class DistributedMatrix {
   numeric::ColumnSizes measure_columns(const numeric::Scaling& of_rows);
   std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
   Buffer survey(std::string_view call, const Buffer& argument, const std::function<Buffer()>& ask);
-  std::vector<WorkerId> main_readers() const;
+  std::vector<WorkerId> main_readers(std::span<const PlacedPart> parts) const;
+  std::vector<PlacedPart> parts_for_half(Index half) const;
   void share_out(std::span<const Reading> readings);
   Deal deal_without(const std::set<WorkerId>& silent) const;
   std::set<WorkerId> dispensable_among_silent() const;
@@ -121,6 +133,7 @@ class DistributedMatrix {
   Index passes_ = 0;
   bool twins_share_ = false;
   Convene convene_;
+  std::optional<matrix::Halves> halves_;
   Recall recall_;
 };
 

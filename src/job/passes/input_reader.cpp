@@ -162,10 +162,22 @@ With<wire::PartsRead> InputReader::read_parts(const wire::ReadParts& request, co
   return reply;
 }
 
+matrix::Stretch InputReader::stretch_of(const wire::ReadParts& request) const {
+  const Index half = request.shared().half();
+  if (half == 0) return {};
+  const auto halves = matrix::halves_of(rows_.source().cut());
+  validate(halves && is_below(half - 1, 2) && request.has_company() &&
+               request.task() != wire::ReadParts::MULTIPLY_UNSCALED,
+           "a company's products with a coded matrix have two halves");
+  return (*halves)[half - 1];
+}
+
 template <numeric::Entry E>
 InputReader::Results InputReader::multiply(const matrix::Rows& rows, const numeric::Scaling& scaling,
                                            const Buffer& x_bytes, const wire::ReadParts& request) {
-  const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
+  const matrix::Stretch stretch = stretch_of(request);
+  const Index cols = stretch.cols(rows.shape().n);
+  const Matrix<E> x(x_bytes, cols, x_bytes.size() / (cols * Bytes(sizeof(E))));
   const bool is_scaled = request.task() != wire::ReadParts::MULTIPLY_UNSCALED;
   const numeric::Summation summation = summation_of(request).value();
   if (is_scaled && (x.cols > numeric::kFewColumns || request.has_company() ||
@@ -173,7 +185,7 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const numer
     const wire::Company& company = request.company();
     validate(company.patience_s() >= 0 && company.patience_s() <= kUntilDone.count(), "patience ends");
     return scan_.multiply(rows.parts(), scaling, x, summation,
-                          {company.departure(), company.size(), Seconds(company.patience_s())});
+                          {company.departure(), company.size(), Seconds(company.patience_s())}, stretch);
   }
   Results results;
   rows.for_each_part(

@@ -47,6 +47,7 @@ class InputReader {
 
  private:
   using Results = std::map<Index, Buffer>;  // by part
+  matrix::Stretch stretch_of(const wire::ReadParts& request) const;
   template <numeric::Entry E>
   Results multiply(const matrix::Rows& rows, const numeric::Scaling& scaling, const Buffer& x_bytes,
                    const wire::ReadParts& request);

@@ -47,6 +47,13 @@ bool Proof::has_premises(const std::string& reader, const wire::PartsRead& reply
 
 bool Proof::has_entries(const std::string& reader, const wire::PartsRead& reply, Index place,
                         const wire::StoredBlock& part) const {
+  // Sound bands do not show that the reader's copy of the part is sound.
+  if (is_exact_ && end_band_ < kMaxOrder) {
+    const std::vector<matrix::Part> slabs = matrix::blocks_of(decode(part));
+    const Digest content = matrix::content_of(std::span(slabs).subspan(first_band_, end_band_ - first_band_));
+    if (place < reply.contents_size() && reply.contents(int(place)) == content) return true;
+    return disproofs_.note_entries(reader, part.index()), false;
+  }
   if (!is_exact_ || (!reply.has_premises() && !disproofs_.doubts(part.index()))) return true;
   const bool is_proved =
       place < reply.contents_size() && reply.contents(int(place)) == matrix::content_of(decode(part));

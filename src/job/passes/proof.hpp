@@ -31,6 +31,12 @@ class Proof {
   Proof(wire::Premises meant, bool is_exact, Disproofs& disproofs)
       : meant_(std::move(meant)), is_exact_(is_exact), disproofs_(disproofs) {}
 
+  // The same for a product with only those bands of each strip.
+  Proof of_bands(Index first, Index end) const {
+    Proof proof = *this;
+    return proof.first_band_ = first, proof.end_band_ = end, proof;
+  }
+
   // Whether the reader has used the premises. One of an earlier release states nothing, and is believed.
   bool has_premises(const std::string& reader, const wire::PartsRead& reply) const;
   // After that: whether it has the entries of `part`, which comes at that place in its reply.
@@ -41,6 +47,7 @@ class Proof {
   const wire::Premises meant_;
   const bool is_exact_;
   Disproofs& disproofs_;
+  Index first_band_ = 0, end_band_ = kMaxOrder;
 };
 
 }  // namespace farsolve::job

@@ -1,6 +1,7 @@
 #include "job/protocol/pace_trial.hpp"
 
 #include "core/probe.hpp"
+#include "matrix/sources/part_blocks.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -74,6 +75,7 @@ void relieve_slow_readers(const Ranking& ranking, std::span<const wire::GroupMem
   const std::vector<WorkerId> quick(ranking.quick.begin(), ranking.quick.end());
   std::size_t fetched = 0;
   for (wire::PlacedParts::Part& part : *parts.mutable_parts()) {
+    if (matrix::is_strip(part.block().digest())) continue;
     auto& readers = *part.mutable_readers();
     const auto is_fit = [&](WorkerId reader) { return !ranking.slow.contains(reader); };
     if (readers.size() > 1 && std::ranges::none_of(readers, is_fit)) {

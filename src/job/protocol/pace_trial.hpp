@@ -16,8 +16,8 @@ struct Ranking {
 };
 Ranking rank_by_pace(Peers& peers, Epoch epoch, std::vector<WorkerId> workers);
 
-// A slow reader's parts go to their other holders, so that it needs no x. If those are slow too, one of the
-// quick fetches the part.
+// A slow reader's raw parts go to their other holders, so that it needs no x. If those are slow too, one of
+// the quick fetches the part. Its strips stay: they would all go to its twin, which would then be the last.
 void relieve_slow_readers(const Ranking& ranking, std::span<const wire::GroupMember> workers,
                           wire::PlacedParts& parts);
 

@@ -186,6 +186,47 @@ TEST_F(CodedSource, MultipliesAsAccuratelyAsWholeRowsDo) {
   });
 }
 
+TEST_F(CodedSource, HasTheSameProductInTwoStretchesAndShowsWhatEachHas) {
+  using numeric::Summation;
+  run([&](store::Store&, const Rows& rows) {
+    const numeric::Scaling scaling =
+        in_stored_order(shape, numeric::scaling_of<double>({a.data, kOrder, kOrder}));
+    const Index count = 3, height = shape.rows_in(kStrip), middle = cut->cols().start(cut->first_cluster(1));
+    const Matrix<double> x(kOrder, count);
+    for (Index k = 0; k < kOrder * count; ++k)
+      x.data[k] = std::ldexp(std::sin(double(k)), scaling.col_exponents[k % kOrder]);
+    SharedScan scan(rows, 1, kGiB);
+    const auto product = [&](Summation summation, Stretch stretch) {
+      Digest shown;
+      const auto run =
+          Matrix<double>::copy_of(x.row_range(stretch.first_col, stretch.first_col + stretch.cols(kOrder)));
+      const Buffer sums =
+          scan.multiply(std::array{strip(kStrip).showing(&shown)}, scaling, run, summation, {}, stretch)
+              .at(kStrip);
+      if (!is_by_factors(summation) && stretch != Stretch()) {
+        EXPECT_EQ(shown, content_of(blocks_of(strip(kStrip))[stretch.first_band]));
+      }
+      return Matrix<double>(sums.slice(0, 2 * height * count * kNumberBytes), height * count, 2);
+    };
+    const Matrix<double> whole = product(Summation::working, {});
+    for (const Summation summation : {Summation::working, Summation::doubled, Summation::near}) {
+      std::array<Matrix<double>, 2> halves;
+      side_by_side(
+          [&] {
+            halves[0] = product(summation, {0, 1, 0, middle});
+          },
+          [&] {
+            halves[1] = product(summation, {1, 2, middle, kOrder});
+          });
+      for (Index i = 0; i < whole.rows; ++i) {
+        ASSERT_NEAR(halves[0](i, 0) + halves[1](i, 0), whole(i, 0), 0x1p-50 * whole(i, 1));
+        if (summation == Summation::near) continue;
+        ASSERT_NEAR(halves[0](i, 1) + halves[1](i, 1), whole(i, 1), 1e-3 * whole(i, 1));
+      }
+    }
+  });
+}
+
 TEST_F(CodedSource, IsMultipliedByTwinsToTheSameBitsWhoeverDoesWhichShare) {
   run([&](store::Store&, const Rows& rows) {
     const numeric::Scaling scaling = numeric::scaling_of<double>({a.data, kOrder, kOrder});

@@ -61,6 +61,13 @@ Seconds patience_for(const pb::Job& job, const matrix::Shape& shape, const Worke
   return std::max(kReadsWorthWaiting * read / threads, kLeastPatience);
 }
 
+std::optional<matrix::Halves> halves_for(const Services& services, const pb::Job& job) {
+  if (!job.matrix().has_coding() || job.matrix().has_patched() ||
+      !Helpers::are_expected(services.settings, job) || !services.directory.may_write(Feature::halved_passes))
+    return std::nullopt;
+  return matrix::halves_of(open_source(services, job)->cut());
+}
+
 }  // namespace
 
 Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::Job& job,
@@ -71,7 +78,8 @@ Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::
       matrix_(matrix),
       common_(std::move(common)),
       slab_holders_(std::move(slab_holders)),
-      lockstep_(patience_for(job, matrix.shape(), worker_group)) {
+      halves_(halves_for(services, job)),
+      lockstep_(patience_for(job, matrix.shape(), worker_group), halves_.has_value()) {
   common_.set_patience_s(lockstep_.most_patience().count());
   pb::Job& shape = *common_.mutable_job();
   shape.set_id(job.id());
@@ -251,8 +259,8 @@ void Helpers::certify(const numeric::Certificate& certificate) {
 void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const TakeBatch& take) {
   std::vector<Pair> pairs = form_pairs(batches);
   if (pairs.empty()) return;
-  JobLog{job_.id(), common_.epoch()}.info("{} helpers refine {} batches of right-hand sides", pairs.size(),
-                                          batches.size());
+  JobLog{job_.id(), common_.epoch()}.info("{} helpers refine {} batches of right-hand sides{}", pairs.size(),
+                                          batches.size(), halves_ ? ". Each reader gets half of x" : "");
   std::vector<std::string> names;
   for (const WorkerId worker : ranking_.slow) names.push_back(worker_group_.members()[worker].name);
   if (!names.empty())
@@ -338,7 +346,8 @@ void Helpers::convene(Pair& pair, Lockstep::Member& member, Index ticket) {
 
 std::shared_ptr<void> Helpers::join_in() {
   matrix_.keep_company(
-      std::bind_front(&Lockstep::Member::await_departure, std::make_shared<Lockstep::Member>(lockstep_)));
+      std::bind_front(&Lockstep::Member::await_departure, std::make_shared<Lockstep::Member>(lockstep_)),
+      halves_);
   return {nullptr, [this](void*) { matrix_.keep_company({}); }};
 }
 

@@ -78,6 +78,7 @@ class Helpers {
   Buffer parts_;  // encoded
   std::optional<Bytes> room_;
   Ranking ranking_;
+  const std::optional<matrix::Halves> halves_;
   Lockstep lockstep_;
   Index tickets_ = 0, shared_solves_ = 0;
   std::optional<numeric::Certificate> certificate_;

@@ -48,6 +48,7 @@ void Lockstep::depart(Member::State those, Seconds patience) {
   wire::Company company;
   company.set_departure(++departures_);
   company.set_size(count(those));
+  company.set_halves(halves_);
   company.set_patience_s(patience.count() / 4);  // of the readers: those that set out come soon
   for (Member* member : members_) {
     if (member->state_ == State::on_its_way) member->state_ = State::left_behind;

@@ -15,7 +15,7 @@ namespace farsolve::job {
 // Batches need different numbers of light passes. So those go first, and all meet again for the heavy one.
 class Lockstep {
  public:
-  explicit Lockstep(Seconds patience) : patience_(patience) {}
+  explicit Lockstep(Seconds patience, bool halves = false) : patience_(patience), halves_(halves) {}
   // No member waits longer.
   Seconds most_patience() const;
 
@@ -45,6 +45,7 @@ class Lockstep {
   void depart(Member::State those, Seconds patience);
 
   const Seconds patience_;
+  const bool halves_;  // see DistributedMatrix::keep_company()
   std::list<Member*> members_;
   Index departures_ = 0;
   Signal changed_;

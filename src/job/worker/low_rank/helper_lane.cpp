@@ -9,9 +9,9 @@ constexpr Seconds kForsaken{30};
 
 }  // namespace
 
-HelperLane::HelperLane(Peers& peers, Stream stream, matrix::Shape shape)
-    : matrix_(peers, stream, std::move(shape)) {
-  matrix_.keep_company(std::bind_front(&HelperLane::await_company, this));
+HelperLane::HelperLane(Peers& peers, Stream stream, const matrix::Source& source)
+    : matrix_(peers, stream, source.shape()) {
+  matrix_.keep_company(std::bind_front(&HelperLane::await_company, this), matrix::halves_of(source.cut()));
 }
 
 Semaphore::Permit HelperLane::begin(const wire::RefineBatch& request) {

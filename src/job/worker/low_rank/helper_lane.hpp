@@ -10,7 +10,7 @@ namespace farsolve::job::low_rank {
 // fiber, and throw Failure.
 class HelperLane {
  public:
-  HelperLane(Peers& peers, Stream stream, matrix::Shape shape);
+  HelperLane(Peers& peers, Stream stream, const matrix::Source& source);
 
   // For the batch, which has the lane while it holds the permit.
   [[nodiscard]] Semaphore::Permit begin(const wire::RefineBatch& request);

@@ -170,7 +170,7 @@ pb::Blob Session::save(const wire::SaveStrip& request) {
 HelperLane& Session::lane(Index number) {
   validate(is_below(number, kMostLanes), "a helper has few lanes");
   const Stream stream{epoch(), stream_of_lane(peers_, number), services_.settings.chunk_bytes};
-  return lanes_.try_emplace(number, peers_, stream, input().rows().shape()).first->second;
+  return lanes_.try_emplace(number, peers_, stream, input().rows().source()).first->second;
 }
 
 wire::Convened Session::convene(const wire::Convene& request, const Buffer& parts) {

@@ -72,5 +72,13 @@ TEST(PaceTrial, LeavesASlowReaderOnlyWhatNobodyElseHolds) {
   EXPECT_EQ(found, Readers({{3, 0}, {3, 0}, {7, 0, 1}, {1}}));
 }
 
+TEST(PaceTrial, GivesNoTwinASlowReadersStrips) {
+  wire::PlacedParts parts;
+  assign(parts.add_parts()->mutable_readers(), std::vector<WorkerId>{0, 3});
+  parts.mutable_parts(0)->mutable_block()->set_digest(std::string(200, 'a'));
+  relieve_slow_readers({.quick = {7}, .slow = {0}}, std::vector<wire::GroupMember>(8), parts);
+  EXPECT_EQ(parts.parts(0).readers(0), 0);
+}
+
 }  // namespace
 }  // namespace farsolve::job
