@@ -16,14 +16,28 @@ using numeric::Summation;
 // A smaller slice is not worth its messages.
 constexpr Bytes kLeastSlice = 64 * kKiB;
 constexpr Index kLeastGroup = 4;
+// A second adder would wait for the same paused readers as the first, so a pause is waited out.
+constexpr Lateness::Rule kLateAdder[]{{2, 1.5, Seconds(2.5)}};
 
 template <numeric::Entry E>
 Products<E> fetch(Peers& peers, WorkerId worker, const wire::FetchSums& request) {
-  const With<wire::SumsShape> reply = peers.call<wire::SumsShape>(worker, request).value();
+  const With<wire::SumsShape> reply = peers.call_revocably<wire::SumsShape>(worker, request).value();
   validate(is_below(reply.message.columns(), reply.payload.size() + 1),
            "sums have the columns that they claim");
   return unpack<E>(reply.payload, request.end_row() - request.first_row(), reply.message.columns(),
                    reply.message.doubled() ? Summation::doubled : Summation::working);
+}
+
+// From the one of the group whose turn it is, or from the next.
+template <numeric::Entry E>
+Products<E> fetch_from_adder(Peers& peers, const wire::Holders& group, const wire::FetchSums& request,
+                             Lateness& lateness) {
+  const auto adder = [&](Index i) { return group.workers(int((request.turn() + i) % group.workers_size())); };
+  Products<E> sums;
+  const auto ask = [&](WorkerId worker) { return sums = fetch<E>(peers, worker, request), Buffer(); };
+  peers.ask_any(std::array{adder(0), adder(1)}, {kUntilDone, kUntilDone, &lateness}, ask).value();
+  lateness.note_answer();
+  return sums;
 }
 
 template <numeric::Entry E>
@@ -36,7 +50,7 @@ Products<E> total_of(const std::vector<Products<E>>& shares) {
   for (const Products<E>& share : shares)
     validate(have_one_width(share, shares[0]), "all sums have one shape");
   Products<E> total;
-  offload(Lane::compute, [&] { total = numeric::sum_of<E>(shares); });
+  offload(Lane::step, [&] { total = numeric::sum_of<E>(shares); });
   return total;
 }
 
@@ -62,16 +76,24 @@ Products<E> gather_sums(Peers& peers, Stream stream, Index pass, std::span<const
   const Index slices = std::clamp<Index>(size / kLeastSlice, 1, std::min(width, y.rows));
   const Products<E> sums{
       {y.rows, y.cols}, {y.rows, y.cols}, {y.rows, summation == Summation::doubled ? y.cols : 0}};
+  Lateness lateness(slices, kLateAdder);
   for_each_index(slices, slices, [&](Index turn) {
     wire::FetchSums request = common;
     const Index first = y.rows * turn / slices, end = y.rows * (turn + 1) / slices;
     request.set_first_row(first), request.set_end_row(end), request.set_turn(turn + stream.number);
-    const auto& group = common.groups(int(request.turn() % common.groups_size())).workers();
-    const Products<E> slice = fetch<E>(peers, group[int(request.turn() % group.size())], request);
+    const auto& group = common.groups(int(request.turn() % common.groups_size()));
+    const Products<E> slice = slices == 1 ? fetch<E>(peers, peers.self(), request)
+                                          : fetch_from_adder<E>(peers, group, request, lateness);
     validate(have_one_width(slice, sums), "the sums have the shape of y");
     place_rows<E>(slice, sums, std::views::iota(first, end));
   }).value();
   return sums;
+}
+
+void AdjointSums::end(const wire::Shared& pass) {
+  validate(is_stream(peers_, pass.stream()), "a stream is a peer's");
+  if (pass.pass() >= latest_[pass.stream()].pass) latest_[pass.stream()] = {pass.pass()};
+  kept_.notify();
 }
 
 With<wire::SumsShape> AdjointSums::serve(const wire::FetchSums& request) {
@@ -104,7 +126,7 @@ Products<E> AdjointSums::own_rows(const wire::FetchSums& request) {
          Matrix<double>::copy_of(all.absolute_sum.row_range(first, end)),
          all.remainder.cols > 0 ? Matrix<E>::copy_of(all.remainder.row_range(first, end)) : Matrix<E>()});
   }
-  if ((kept.rows_left -= end - first) <= 0) kept.sums.clear();
+  if (request.sums().empty() && (kept.rows_left -= end - first) <= 0) kept.sums.clear();
   validate(!slices.empty(), "sums are asked of a worker that has made them");
   return slices.size() == 1 ? slices[0] : total_of(slices);
 }
@@ -116,13 +138,14 @@ Products<E> AdjointSums::add_up(const wire::FetchSums& request) {
     validate(!group.workers().empty() && all_below(group.workers(), peers_.size()), "sums come from peers");
   const bool is_one_group = request.groups_size() == 1;
   std::vector<Products<E>> shares(is_one_group ? request.groups(0).workers_size() : request.groups_size());
+  Lateness lateness(std::ssize(shares), kLateAdder);
   for_each_index(std::ssize(shares), std::ssize(shares), [&](Index i) {
     wire::FetchSums further = request;
     further.clear_groups();
     const wire::Holders& group = request.groups(is_one_group ? 0 : int(i));
     if (!is_one_group) *further.add_groups() = group;
-    shares[i] = fetch<E>(peers_, group.workers(int(is_one_group ? i : request.turn() % group.workers_size())),
-                         further);
+    shares[i] = is_one_group ? fetch<E>(peers_, group.workers(int(i)), further)
+                             : fetch_from_adder<E>(peers_, group, further, lateness);
   }).value();
   return total_of(shares);
 }

@@ -22,7 +22,8 @@ class AdjointSums {
   // Both must outlive it.
   AdjointSums(Peers& peers, const matrix::Shape& shape) : peers_(peers), shape_(shape) {}
 
-  // Until all their rows have been fetched, or a later pass of the stream has some.
+  // Until the pass ends, or a later one of the stream has some. A root of an earlier release names no sums
+  // and ends no such pass, but has each row fetched once.
   template <numeric::Entry E>
   void keep(const wire::Shared& pass, Index name, numeric::Products<E> sums) {
     Kept& kept = latest_[pass.stream()];
@@ -30,6 +31,7 @@ class AdjointSums {
     if (pass.pass() == kept.pass && kept.rows_left > 0) kept.sums.emplace(name, std::move(sums));
     kept_.notify();
   }
+  void end(const wire::Shared& pass);
   With<wire::SumsShape> serve(const wire::FetchSums& request);
 
  private:

@@ -54,7 +54,6 @@ class Broadcast {
   void take_whole(const wire::Shared& request, const Buffer& payload);
   // Fetches it if need be.
   Buffer chunk(const wire::GetChunk& request);
-  // For a root of an earlier release, which does not withdraw its calls.
   void end(const wire::Shared& pass);
   // Throws once that was called, or a later pass has begun.
   [[noreturn]] void await_end_of(const wire::Shared& request);

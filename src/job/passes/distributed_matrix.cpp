@@ -371,6 +371,12 @@ void DistributedMatrix::read_and_gather(const wire::ReadParts& common, const Buf
           .value();
     };
     if (const Status status = capture(run); !status) refuse_if_disproved(), forgive(status.error(), breaks);
+    wire::EndPass end;
+    tree.address(peers_.self(), *end.mutable_shared());
+    end.set_epoch(stream_.epoch);
+    for (WorkerId reader = 0; reader < peers_.size(); ++reader) {
+      if (calls[reader] > 0 && !peers_.is_lost(reader)) peers_.tell(reader, end, {}, Priority::urgent);
+    }
     if (is_gathered) return;
     for (const Reading& reading : readings) {
       for (const Index part : reading.parts) {

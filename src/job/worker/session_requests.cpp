@@ -357,7 +357,7 @@ class SessionRequests::Handlers {
     listen_as_reader<wire::StripShare>(
         [](InputReader& input, const auto& message, const Buffer& sums) { input.take_share(message, sums); });
     listen_as_reader<wire::EndPass>([](InputReader& input, const auto& message, const Buffer&) {
-      input.broadcast().end(message.shared());
+      input.adjoint_sums().end(message.shared()), input.broadcast().end(message.shared());
     });
     Rpc& rpc = services_.rpc;
     registrations_.push_back(

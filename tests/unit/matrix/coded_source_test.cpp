@@ -204,7 +204,7 @@ TEST_F(CodedSource, HasTheSameProductInTwoStretchesAndShowsWhatEachHas) {
           scan.multiply(std::array{strip(kStrip).showing(&shown)}, scaling, run, summation, {}, stretch)
               .at(kStrip);
       if (!is_by_factors(summation) && stretch != Stretch()) {
-        EXPECT_EQ(shown, content_of(blocks_of(strip(kStrip))[stretch.first_band]));
+        EXPECT_EQ(shown, content_of(std::array{blocks_of(strip(kStrip))[stretch.first_band]}));
       }
       return Matrix<double>(sums.slice(0, 2 * height * count * kNumberBytes), height * count, 2);
     };

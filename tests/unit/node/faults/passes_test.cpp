@@ -84,8 +84,8 @@ class Passes : public testing::TestWithParam<std::tuple<Step, Fault>> {
 // which shows as the coordinator next asks for a later one, or for a solve.
 TEST_P(Passes, EndSoonAndInTheSameEpoch) {
   const Step step = std::get<Step>(GetParam());
-  cluster.settings.low_rank_from_n = 16, cluster.settings.team_workers = 24;
-  system.submission.options.set_panel_width(32);
+  cluster.settings.team_workers = 24;
+  system.submission.options.set_method(pb::LOW_RANK), system.submission.options.set_panel_width(32);
   system.submission.options.set_transpose(step != Step::product);
   Index epochs = 0;
   std::optional<Instant> struck_at, ended_at;
@@ -99,13 +99,15 @@ TEST_P(Passes, EndSoonAndInTheSameEpoch) {
       if (from != coordinator || to == from) return true;
       if (!struck_at && begins(step, packet))
         struck_at = world.now(), strike(std::get<Fault>(GetParam()), world.node(to));
-      const bool goes_on = step <= Step::adding_columns ? message_in<wire::ReadParts>(packet).has_value()
-                                                        : message_in<wire::SweepSlab>(packet).has_value();
+      const auto read = message_in<wire::ReadParts>(packet);
+      const bool goes_on = step <= Step::adding_columns
+                               ? read && read->task() == wire::ReadParts::MEASURE_ROWS
+                               : message_in<wire::SweepSlab>(packet).has_value();
       if (struck_at && goes_on) ended_at = world.now();
       return true;
     });
     cluster.commit("a1", system).value();
-    EXPECT_TRUE(world::eventually([&] { return ended_at.has_value(); }, Seconds(1800)));
+    EXPECT_TRUE(world::eventually([&] { return ended_at.has_value(); }, Seconds(300)));
     world.links().set_filter({});
     for (world::Node& node : world.nodes()) node.up() ? node.set_slowdown(1) : node.restart();
     EXPECT_TRUE(cluster.result("a1", "job"));
