@@ -1,10 +1,12 @@
 #pragma once
 
 #include "job/group/worker_group.hpp"
-#include "job/passes/hedged_pass.hpp"
+#include "job/passes/broadcast.hpp"
+#include "job/passes/hedged_reading.hpp"
 #include "job/passes/open_source.hpp"
 #include "job/passes/proof.hpp"
 #include "matrix/rows.hpp"
+#include "matrix/stretch.hpp"
 #include "numeric/stated_scaling.hpp"
 #include "numeric/system/products.hpp"
 
@@ -38,7 +40,11 @@ class DistributedMatrix {
   void move(const PlacedPart& part) { parts_.at(part.block.index()) = part; }
   // Unless it is empty, `convene` waits until a product with A may set out, and gives its company.
   using Convene = std::function<wire::Company(bool is_light)>;
-  void keep_company(Convene convene) { convene_ = std::move(convene); }
+  // Where a company says so, each holder of a strip multiplies by one of these `halves` of its columns. So it
+  // needs only half of X, and the two have equal work.
+  void keep_company(Convene convene, std::optional<matrix::Halves> halves = {}) {
+    convene_ = std::move(convene), halves_ = halves;
+  }
   // For the coordinator, if the matrix is coded and has no patches. See matrix/strip_shares.hpp.
   void let_twins_share() { twins_share_ = true; }
   // One pass by the whole group.
@@ -75,25 +81,44 @@ class DistributedMatrix {
 
  private:
   template <numeric::Entry E>
-  numeric::Products<E> multiply_as(const wire::ReadParts& common, const numeric::Scaling& scaling,
+  numeric::Products<E> multiply_as(wire::ReadParts common, const numeric::Scaling& scaling,
                                    numeric::View<const E> x);
   using Deal = std::map<WorkerId, std::vector<const PlacedPart*>>;  // to all workers that are not lost
 
-  // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.
-  void read_parts(wire::ReadParts common, Buffer shared, Bytes result_row_size,
+  template <numeric::Entry E>
+  numeric::Products<E> multiply_stretch(const wire::ReadParts& common, Index pass,
+                                        const numeric::Scaling& scaling, const numeric::Matrix<E>& x,
+                                        Index half, matrix::Stretch stretch);
+
+  // Of whole rows if `half` is zero. `take` is given each part's result, which has so many bytes for each
+  // row. It may see a part twice.
+  void read_parts(wire::ReadParts common, Index pass, const Buffer& shared, Index half, Bytes result_row_size,
                   const std::function<void(Index part, const Buffer& result)>& take,
-                  const DoubtReply& doubt = {});
+                  const Proof* proof = nullptr);
+  using TakeReply = std::function<void(const Reading&, const With<wire::PartsRead>&)>;
+  // A reply's results are in the order of its reading's parts. `calls` counts them by reader.
+  std::vector<Reading> read_with(const wire::ReadParts& common, const BroadcastTree& tree,
+                                 std::span<const PlacedPart> parts, Hedging hedging, const Proof* proof,
+                                 const TakeReply& take, std::vector<Index>* calls = nullptr);
+  void check(const Proof& proof, const Reading& reading, std::span<const PlacedPart> parts,
+             const wire::PartsRead& reply) const;
+  using Gather = std::function<void(Index pass, std::span<const Reading>)>;
+  // Each reading makes sums of that size.
+  void read_and_gather(const wire::ReadParts& common, const Buffer& shared, Bytes size, const Proof& proof,
+                       const Gather& gather);
+  void await_absence(std::span<const Reading> readings, Seconds silence);
   Proof proof_of(const numeric::Scaling& scaling, const Buffer& shared, numeric::Summation summation) const;
   void refuse_if_disproved() const;
-  wire::InputPass request_for(wire::InputPass::Task task, const Deal& deal) const;
+  Buffer sum_columns(wire::InputPass::Task task, const Buffer& payload);
   numeric::ColumnSizes measure_columns(const numeric::Scaling& of_rows);
   std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
   Buffer survey(std::string_view call, const Buffer& argument, const std::function<Buffer()>& ask);
-  std::vector<WorkerId> main_readers() const;
-  void share_out(const std::map<Index, WorkerId>& taken_over);
+  std::vector<WorkerId> main_readers(std::span<const PlacedPart> parts) const;
+  std::vector<PlacedPart> parts_for_half(Index half) const;
+  void share_out(std::span<const Reading> readings);
   Deal deal_without(const std::set<WorkerId>& silent) const;
   std::set<WorkerId> dispensable_among_silent() const;
-  void sum_over_rows(const std::function<void(const Deal&)>& run, bool may_pass_silent = false);
+  void with_all_workers(const std::function<void(const Deal&)>& run, bool may_pass_silent = false);
   void check_all_read(const wire::InputRead& read) const;
 
   Peers& peers_;
@@ -108,6 +133,7 @@ class DistributedMatrix {
   Index passes_ = 0;
   bool twins_share_ = false;
   Convene convene_;
+  std::optional<matrix::Halves> halves_;
   Recall recall_;
 };
 

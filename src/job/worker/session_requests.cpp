@@ -56,8 +56,8 @@ class SessionRequests::Handlers {
   static Epoch epoch_of(const wire::AdoptAnalysis& request) { return request.shared().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"equilibration and load", "load",          "", "scale columns", "",
-                      "equilibration",          "equilibration", ""}[pass.task()];
+    return std::array{"equilibration and load", "load", "", "scale columns", "", "equilibration",
+                      "equilibration",          "",     ""}[pass.task()];
   }
   static std::string span_name(const wire::ReadParts& pass) {
     if (pass.task() == wire::ReadParts::MEASURE_ROWS) return "equilibration";
@@ -357,7 +357,7 @@ class SessionRequests::Handlers {
     listen_as_reader<wire::StripShare>(
         [](InputReader& input, const auto& message, const Buffer& sums) { input.take_share(message, sums); });
     listen_as_reader<wire::EndPass>([](InputReader& input, const auto& message, const Buffer&) {
-      input.broadcast().end(message.shared());
+      input.adjoint_sums().end(message.shared()), input.broadcast().end(message.shared());
     });
     Rpc& rpc = services_.rpc;
     registrations_.push_back(
