@@ -85,6 +85,63 @@ TEST(Team, IsAllThatAnUploadsEpochCallsUnlessItIsAQuarterOfTheCluster) {
   }
 }
 
+TEST(Team, OfManyWorkersMovesMostFineTilesBeforeTheLastStrip) {
+  for (const bool loses_a_gatherer : {false, true}) {
+    spdlog::set_level(spdlog::level::off);
+    Scenario scenario = TeamJobs::scenario(1, 64);
+    scenario.settings.defer_parity_from_n = kMaxOrder;
+    scenario.settings.sketch_from_n = 0, scenario.settings.fine_copy = 3;
+    Cluster cluster(scenario);
+    cluster.world().run([&] {
+      TeamJobs jobs(cluster, dam());
+      const auto before = probe_counts();
+      const auto passes = [&](const std::string& path) {
+        return probe_counts()[path] - (before.contains(path) ? before.at(path) : 0);
+      };
+      jobs.options.set_panel_width(64), jobs.options.set_method(pb::LOW_RANK);
+      bool has_crashed = !loses_a_gatherer;
+      jobs.watcher = [&](const Event& event, const std::string& type) {
+        if (type == "GatherPatch" && event.from != event.to && event.to != jobs.entrance().name() &&
+            !std::exchange(has_crashed, true))
+          cluster.world().node(event.to).crash();
+      };
+      const TeamJobs::Outcome outcome = jobs.solve();
+      EXPECT_TRUE(has_crashed);
+      EXPECT_EQ(outcome.job.attempts_size(), 1);
+      EXPECT_GT(passes("low_rank.gathered_fine_tiles_ahead"), 0);
+      EXPECT_GT(passes("low_rank.multiplied_patch"), 0);
+      EXPECT_EQ(passes("low_rank.went_on_without_fine_copy"), 0);
+      auto requests = outcome.requests;  // a gatherer's own are revocable, and not counted
+      if (!loses_a_gatherer) {
+        EXPECT_LT(requests["GetFineTiles"], passes("low_rank.gathered_fine_tiles_ahead"));
+      }
+      cluster.on_event({});
+      cluster.world().shut_down();
+    });
+  }
+}
+
+// The answer goes to all of them, and idle connections are closed.
+TEST(Team, HasACoordinatorThatStaysInTouchWithManyOutsiders) {
+  constexpr Seconds kIdleLimit{30};
+  play(96, [=](Cluster& cluster, TeamJobs& jobs) {
+    std::map<std::pair<std::string, std::string>, Index> pings;
+    jobs.watcher = [&](const Event& event, const std::string& type) {
+      if (type == "PrepareLowRank") cluster.world().node(event.to).set_slowdown(1000);
+      if (type == "StorePing") ++pings[{event.from, event.to}];
+    };
+    const auto [job, acknowledged, answered, requests] = jobs.solve();
+    jobs.watcher = {};
+    ASSERT_GT(answered, kIdleLimit);
+    for (const world::Node* worker : cluster.workers()) {
+      if (std::ranges::count(job.affinity().team(), worker->name()) > 0 ||
+          worker->name() == job.coordinator())
+        continue;
+      EXPECT_GE((pings[{job.coordinator(), worker->name()}]), Index(answered / kIdleLimit)) << worker->name();
+    }
+  });
+}
+
 TEST(Team, GoesOnWithoutASilentMemberOrOutsider) {
   for (const bool in_team : {false, true}) {
     play(32, [=](Cluster& cluster, TeamJobs& jobs) {

@@ -131,7 +131,7 @@ void Compressor::restore(Index strip) {
   const pb::Blob& saved = tasks_.at(strip).saved;
   if (!is_below(saved.size() - 1, services_.directory.self().memory)) return;
   const auto turn = strips_.acquire(), share = memory_.acquire(saved.size());
-  if (!factors_.has_spare_room(2 * saved.size(), services_.directory.self().memory)) return;
+  if (!factors_.has_spare_room(2 * saved.size())) return;
   const auto bytes = services_.store.get_blob(saved);
   if (!bytes) return;
   Strip restored;
@@ -161,13 +161,12 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
 }
 
 void Compressor::claim_room(Bytes more, Index strip, Purpose purpose) {
-  const Bytes memory = services_.directory.self().memory;
-  if (purpose == Purpose::fine && !factors_.has_spare_room(more, memory)) {
+  if (purpose == Purpose::fine && !factors_.has_spare_room(more)) {
     factors_.gathering.erase(strip);
     throw Failure(error(Code::unavailable, "{} has no room for fine tiles", peers_[peers_.self()].name()));
   }
   // The coordinator hears of a shortage, and ends the epoch.
-  if (!factors_.has_room(more, memory)) changed_.wait([] { return false; });
+  if (!factors_.claim_room(more)) changed_.wait([] { return false; });
 }
 
 std::optional<Index> Compressor::compress_from_model(Index strip, Purpose purpose) {
@@ -204,7 +203,7 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
     if (may_give_up &&
         double(foreseen.value_or(0)) > kHopelessShare * double(tiling.width(strip) * tiling.n()))
       return probe("low_rank.gave_up_after_sketches"), foreseen;
-    claim_room(compressor.memory() - gathering->memory, strip, purpose);
+    claim_room(std::max<Bytes>(0, compressor.memory() - gathering->memory), strip, purpose);
     gathering->memory = compressor.memory();
     run_round<E>(strip, *gathering, compressor);
   }
@@ -303,11 +302,15 @@ Buffer Compressor::fine_tiles(const wire::GetFineTiles& request) {
   const Index strip = request.strip();
   changed_.wait([&] { return tasks_.contains(strip); });
   validate(all_below(request.columns(), factors_.tiling().blocks()), "a column is in the matrix");
-  if (factors_.strips.contains(strip) && !factors_.fine.strips.contains(strip))
-    probe("low_rank.made_fine_tiles_again");
-  compress(strip, Purpose::fine);
+  if (request.only_if_made()) {
+    await_strip(strip);
+  } else {
+    if (factors_.strips.contains(strip) && !factors_.fine.strips.contains(strip))
+      probe("low_rank.made_fine_tiles_again");
+    compress(strip, Purpose::fine);
+  }
   if (!factors_.fine.strips.contains(strip))
-    throw Failure(error(Code::not_found, "strip {} has too few digits for fine tiles", strip));
+    throw Failure(error(Code::not_found, "this worker has no fine tiles of strip {}", strip));
   std::vector<Buffer> pieces;
   for (const Index column : request.columns())
     pieces.push_back(factors_.fine.strips.at(strip)[column].bytes());
