@@ -19,6 +19,7 @@ constexpr Bytes kLeastReserve = 40 * kMiB, kMostReserve = 512 * kMiB, kMemoryPer
 constexpr Bytes kMemoryPerMargin = 4;
 // Beyond this part of the memory, what saves a job a little time takes only room that is free.
 constexpr Bytes kMemoryPerHandy = 3;
+constexpr Bytes kMemoryPerFewIdle = 64, kMemoryPerFreedPages = 8;
 // A cache that was in use may be free by then.
 constexpr Seconds kBetweenTries{0.1};
 
@@ -31,8 +32,6 @@ Bytes blameless_in(Bytes memory) {
 }  // namespace
 
 struct MemoryAccount::Line {
-  Bytes planned() const { return std::max(held, expected); }
-
   Worth worth;
   std::function<void()> give_way;
   Bytes held = 0, expected = 0;
@@ -46,6 +45,7 @@ struct MemoryLedger::State {
   Bytes& held_at(Worth worth) { return held[std::size_t(worth)]; }
   Bytes held_below(Worth worth) const { return std::reduce(held.begin(), held.begin() + Index(worth)); }
   Bytes all_held() const { return std::reduce(held.begin(), held.end()); }
+  Bytes all_awaited() const { return std::reduce(awaited.begin(), awaited.end()); }
   Bytes reserve() const {
     return std::min(memory / 2, std::clamp(memory / kMemoryPerReserve, kLeastReserve, kMostReserve));
   }
@@ -53,22 +53,32 @@ struct MemoryLedger::State {
   Bytes capacity() const { return memory - std::max(reserve(), memory / kMemoryPerMargin); }
 
   // With nothing giving way. These two may be negative.
+  //
+  // Jobs seldom take all that they expect at the same moment, so what saves them time leaves room for one.
+  // What is idle leaves room for all, and for their freed pages, which are dear to get again.
   Bytes free_for(Worth worth) const {
-    const Bytes free = std::min(capacity(), memory - reserve() - unlisted) - all_held();
-    if (worth < Worth::dear) return free - awaited;
+    const Bytes uncharged = worth == Worth::idle ? firmly_unlisted : unlisted;
+    const Bytes free = std::min(capacity(), memory - reserve() - uncharged) - all_held();
+    const Bytes largest = awaited.empty() ? 0 : *awaited.rbegin();
+    if (worth == Worth::idle) return free - all_awaited() - std::min(largest, memory / kMemoryPerFreedPages);
+    if (worth == Worth::handy) return free - largest;
     return std::max(free, blameless_in(memory) - (all_held() - held_below(Worth::dear)));
   }
 
   Bytes room_for(Worth worth) {
     if (worth < Worth::dear && !queue.empty()) return 0;
+    if (worth == Worth::idle) return std::min(free_for(worth), free_for(Worth::handy));
     const Bytes room = free_for(worth) + held_below(worth);
     if (worth != Worth::handy) return room;
-    return std::max(free_for(worth), std::min(room, memory / kMemoryPerHandy - held_at(worth)));
+    const Bytes unwanted = free_for(held_below(worth) > memory / kMemoryPerFewIdle ? Worth::idle : worth);
+    return std::min(room, std::max(unwanted, memory / kMemoryPerHandy - held_at(worth)));
   }
 
   void change(Line& line, const auto& how) {
     const auto count = [&](Bytes sign) {
-      held_at(line.worth) += sign * line.held, awaited += sign * (line.planned() - line.held);
+      held_at(line.worth) += sign * line.held;
+      if (const Bytes more = line.expected - line.held; more > 0)
+        sign > 0 ? awaited.insert(more) : awaited.erase(awaited.find(more));
     };
     count(-1), how(), count(1);
     require(line.held >= 0, "no more memory is given back than was taken");
@@ -94,26 +104,28 @@ struct MemoryLedger::State {
 
   // So that `size` more would leave the expected room too, as far as that costs only lesser caches.
   void make_room(Bytes size, Worth worth) {
-    clear(size, Worth::idle, std::min(worth, Worth::dear));
+    clear(size, Worth::idle, std::min(worth, Worth::handy));
+    clear(size, Worth::handy, std::min(worth, Worth::dear));
     clear(size, worth, worth);
   }
 
   // Between audits only a thorough reading lowers it, since a charge comes before its pages.
   void measure(bool thorough) {
     if (gauge) unlisted = std::max(thorough ? 0 : unlisted, gauge(thorough) - all_held());
+    firmly_unlisted = thorough ? unlisted : std::min(firmly_unlisted, unlisted);
   }
 
   // Pages that only wait to be used again must not cost a cache, or a job its room.
   void look_before(Bytes size) {
     measure(false);
-    const Worth least = held_below(Worth::dear) > 0 ? Worth::idle : Worth::needed;
+    const Worth least = held_below(Worth::dear) > 0 ? Worth::handy : Worth::needed;
     if (free_for(least) < size && memory - reserve() - unlisted < capacity()) measure(true);
   }
 
   bool take(Line& line, Bytes size) {
     if (line.worth >= Worth::dear) look_before(size);
     // A cache may take more than it was charged.
-    if (line.worth >= Worth::dear && size > room_for(line.worth) && free_for(Worth::idle) < 0 &&
+    if (line.worth >= Worth::dear && size > room_for(line.worth) && free_for(Worth::handy) < 0 &&
         held_below(Worth::dear) > 0)
       make_room(0, Worth::dear), measure(true);
     if (size > room_for(line.worth)) return false;
@@ -140,9 +152,9 @@ struct MemoryLedger::State {
 
   Bytes memory = kWithoutLimit;
   Gauge gauge;
-  std::array<Bytes, 4> held{};  // by worth
-  Bytes awaited = 0;            // expected, and not held yet
-  Bytes unlisted = 0;
+  std::array<Bytes, 4> held{};              // by worth
+  std::multiset<Bytes> awaited;             // expected, and not held yet
+  Bytes unlisted = 0, firmly_unlisted = 0;  // with freed pages, and without
   std::set<Line*> lines;
   std::set<Place> queue;
   Index clock = 0, changes = 0, permits = 0;
@@ -188,7 +200,7 @@ void MemoryLedger::audit() {
 
 Bytes MemoryLedger::memory() const { return state_->memory; }
 Bytes MemoryLedger::capacity() const { return state_->capacity(); }
-Bytes MemoryLedger::planned() const { return state_->all_held() + state_->awaited; }
+Bytes MemoryLedger::planned() const { return state_->all_held() + state_->all_awaited(); }
 Bytes MemoryLedger::held(Worth worth) const { return state_->held_at(worth); }
 Bytes MemoryLedger::unlisted() const { return state_->unlisted; }
 Bytes MemoryLedger::room(Worth worth) const { return std::max<Bytes>(0, state_->room_for(worth)); }

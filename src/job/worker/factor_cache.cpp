@@ -172,7 +172,7 @@ bool FactorCache::settle() {
     const Worth worth = stays ? Worth::needed : factors->set_aside ? Worth::handy : Worth::idle;
     if (factors->in_use || worth != factors->account->worth()) factors->charge(worth);
     const Bytes planned = factors->attempt.method() == pb::LOW_RANK ? 0 : factors->planned_bytes;
-    factors->account->expect(factors->in_use ? std::max(planned, factors->account->held()) + working : 0);
+    factors->account->expect(factors->in_use ? std::max(planned, factors->account->held() + working) : 0);
   }
   return is_busy;
 }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "core/runtime/fiber.hpp"
 #include "core/runtime/kept_items.hpp"
 #include "tests/world/world.hpp"
@@ -48,6 +50,29 @@ TEST_F(Ledger, CachesGiveWayByTheirWorthAndThenByTheirAge) {
     EXPECT_FALSE(next->is_kept());
   }
   EXPECT_FALSE(job.take(1));
+}
+
+TEST_F(Ledger, WhatIsIdleLeavesRoomForAllJobsAndWhatIsHandyForOne) {
+  const Cache idle(ledger, Worth::idle, kGiB), handy(ledger, Worth::handy, kGiB);
+  std::list<MemoryAccount> jobs;
+  for (Index i = 0; i < 6; ++i) jobs.emplace_back(&ledger, Worth::needed).expect(350 * kMiB);
+  ledger.audit();
+  EXPECT_FALSE(idle.is_kept());
+  EXPECT_TRUE(handy.is_kept());
+}
+
+TEST_F(Ledger, AJobKeepsItsFreedPagesBesideAllTheEndedFactorsThatFit) {
+  std::list<Cache> ended;
+  for (Index i = 0; i < 30; ++i) ended.emplace_back(ledger, Worth::idle, kCapacity / 30);
+  MemoryAccount job(&ledger, Worth::needed);
+  job.expect(350 * kMiB), ledger.audit();
+  const Bytes kept = ledger.held(Worth::idle);
+  ledger.set_gauge([&](bool thorough) {
+    EXPECT_FALSE(thorough);
+    return kept + 900 * kMiB;
+  });
+  ledger.audit();
+  EXPECT_EQ(ledger.held(Worth::idle), kept);
 }
 
 TEST_F(Ledger, WhatCannotFitCostsNoCache) {

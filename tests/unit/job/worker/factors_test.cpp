@@ -276,9 +276,9 @@ TEST_F(FullProcess, TheOldestEndedFactorsLeaveEachRunningJobItsWorkingMemory) {
   world.run([&] {
     for (const FactorsId id : {2, 1, 3}) leave(id, 80 * kMiB);
     EXPECT_FALSE(cache.settle());
-    const auto first = take(4), second = take(5);
-    EXPECT_EQ(cache.all().size(), 5);
-    const auto third = take(6);
+    const auto first = take(4);
+    EXPECT_EQ(cache.all().size(), 4);
+    const auto second = take(5);
     EXPECT_FALSE(cache.all().contains(2));
     EXPECT_TRUE(cache.all().contains(1) && cache.all().contains(3));
   });
