@@ -21,8 +21,8 @@ constexpr double kMostEntries = 0.6;
 constexpr Index kStripsPerDenseOne = 8;
 constexpr Index kStripsPerLastOne = 16;
 // Once all but one in so many compressors are done, those may take so many times as long, and a little more.
-constexpr Index kCompressorsPerLateOne = 8;
-constexpr double kLateFactor = 1.05;
+// The first rule is for a whole site, or the many that share their cores.
+constexpr std::pair<Index, double> kLateCompressors[]{{2, 3}, {8, 1.05}};
 constexpr Seconds kLateMargin{0.7}, kBetweenLooks{0.1};
 // If there are workers to spare, the coordinator is the first of them.
 constexpr double kCoordinatorsShare = 0.45;
@@ -315,22 +315,21 @@ void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder,
 // A compressor may be slow, and yet answer pings. Then its twin starts too, and each copies from the other.
 void Compression::hedge_late_strips(const Tiling& tiling) {
   const Instant began = now();
-  const auto are_few_left = [&] {
+  // A twin has the readers of a coded matrix make its runs again.
+  const Seconds margin = kLateMargin + time_to_decode(matrix_.shape(), matrix_.shape().rows.largest());
+  for (Instant due = Instant::max(); now() < due; sleep_for(kBetweenLooks)) {
+    if (made_.size() == holders_.size()) return;
     std::set<WorkerId> all, late;
     for (Index strip = 0; strip < tiling.blocks(); ++strip) {
       if (recovered_.strip_holders.contains(strip)) continue;
       all.insert(holders_[strip][0]);
       if (!made_.contains(strip)) late.insert(holders_[strip][0]);
     }
-    return late.size() < all.size() && std::ssize(late) <= ceil_div(std::ssize(all), kCompressorsPerLateOne);
-  };
-  while (!are_few_left()) {
-    if (made_.size() == holders_.size()) return;
-    sleep_for(kBetweenLooks);
+    for (const auto& [compressors_per_late_one, factor] : kLateCompressors) {
+      if (late.size() < all.size() && std::ssize(late) <= ceil_div(std::ssize(all), compressors_per_late_one))
+        due = std::min<Instant>(due, began + factor * (now() - began) + margin);
+    }
   }
-  // A twin has the readers of a coded matrix make its runs again.
-  const Seconds decodings = time_to_decode(matrix_.shape(), matrix_.shape().rows.largest());
-  sleep_for((kLateFactor - 1) * (now() - began) + kLateMargin + decodings);
   for (Index strip = 0; strip < tiling.blocks(); ++strip) {
     if (made_.contains(strip) || able_[strip].size() < 2) continue;
     probe("low_rank.hedged_late_strip");

@@ -173,6 +173,21 @@ TEST_P(CompressionFaults, ASlowCompressorIsRelieved) {
   });
 }
 
+TEST_P(CompressionFaults, ASiteOfSlowCompressorsIsRelieved) {
+  cluster.run([&] {
+    await_compressor();
+    const std::string site = witness[0] == 'd' ? "c" : "d";
+    const auto slow_down = [&](double by) {
+      for (const char* number : {"1", "2"}) cluster.world.node(site + number).set_slowdown(by);
+    };
+    slow_down(1000);
+    EXPECT_TRUE(world::eventually([&] { return job().progress().phase() == "factoring"; }, Seconds(200)));
+    EXPECT_TRUE(ran("low_rank.hedged_late_strip"));
+    slow_down(1);
+    EXPECT_EQ(ended().state(), pb::SOLVED);
+  });
+}
+
 TEST_P(CompressionFaults, AWorkerThatRestartsDuringTheRollCallIsNotTakenToHaveWhatItHad) {
   cluster.run([&] {
     world::Node& victim = await_compressor();
