@@ -30,6 +30,23 @@ mkdir kept && build/bin/arrival_bench dam --only-rounds --keep kept --samples 56
 Finding the terms takes about 0.04 CPU-s for a strip of `dam`, and 0.15 for one of `valley-top`, by their profiles. [4340](4340-half-the-bytes-for-a-block.md) had reckoned ten times as much, and left it.
 **The floor is the fine tiles themselves,** and we are at 1.4 and 1.3 times that, from 2.1 and 1.7. Half of `dam`'s last round is ten tiles of ranks from 150 to over 400, which come whole.
 
+## Checked
+
+Eight families were solved at n = 6,000 on four workers, coded, with blocks of 512 and a fine copy, before and after, one run each. All took one attempt, and the factors' bytes were within 0.02%.
+
+| | MB for the median block, before; after | passes | triangular solves |
+|---|---|---|---|
+| `bridge` | 10.1; 9.3 | 3; 3 | 9; 9 |
+| `cracks` | 12.1; 11.3 | 3; 3 | 9; 9 |
+| `thin-walled` | 11.6; 7.1 | 3; 3 | 13; 14 |
+| `penalty-ties` | 9.5; 8.8 | 12; 10 | **28; 37** |
+| `contact-springs` | 12.0; 11.1 | 7; 7 | 22; 22 |
+| `helmholtz` | 13.0; 11.9 | 3; 3 | 9; 9 |
+| `valley` | 23.5; 22.9 | 3; 3 | 9; 9 |
+| `antennas` | 22.3; 22.3 | 3; 3 | 14; 14 |
+
+So small a matrix has few far tiles, and gains little but the round: the five real ones made two in place of three. Why `penalty-ties` took more solves and fewer passes was not traced.
+
 ## Details
 
 - Noise has no terms that pay. A sketch whose error does not fall far enough keeps the cheapest number of terms, and the rest as runs, so it takes no more bytes than before.
