@@ -184,11 +184,12 @@ TEST_P(Merges, ARenewalThatComesBeforeItsMatrixCountsOnceThatHasComeAndHoldsNoth
     pin("given-up", 0), lose_the_voters();
     for (const char* id : {"renewed", "twice", "given-up"}) restore(weekly, id);
     EXPECT_FALSE(matrix("given-up").pinned);
-    import(most);
-    for (const char* id : {"renewed", "twice", "imported"}) {
+    const auto expect_a_week = [&](const char* id) {
       EXPECT_TRUE(matrix(id).is_usable()) << id;
       EXPECT_NEAR(matrix(id).kept_until_s.value_or(0) - this_runtime().cluster_time_s(), kWeekS, 500) << id;
-    }
+    };
+    expect_a_week("renewed"), expect_a_week("twice");
+    import(most), expect_a_week("imported");
     pin("renewed", 0), restore(tuesday, "renewed"), restore(weekly, "renewed"), sleep_for(kTimeToCollect);
     EXPECT_THAT(blocks_in(listed("renewed")->matrix().bucket()), IsEmpty());
   });
