@@ -17,7 +17,7 @@ namespace {
 constexpr Bytes kMostOfUser = 32 * kMiB, kMostOfAll = 64 * kMiB, kMostWithNewcomers = 96 * kMiB;
 constexpr Bytes kLeastCost = 512 * kKiB;
 constexpr Index kMostUnderWay = 2;  // of one user on one matrix, so another user never waits behind more
-constexpr std::size_t kMostGuests = 8;
+constexpr Index kMostGuests = 8;
 constexpr Seconds kLongestAnswer{280}, kBetweenLooks{0.25};
 
 void check(const wire::SolveHeld& request, const Buffer& b) {
@@ -34,8 +34,7 @@ void check(const wire::SolveHeld& request, const Buffer& b) {
 
 class HeldSolves::Host {
  public:
-  Host(const Services& services, std::function<Bytes()> factor_bytes)
-      : services_(services), residents_(services, std::move(factor_bytes)) {
+  explicit Host(const Services& services) : services_(services), residents_(services) {
     registrations_ = {
         services.rpc.serve<wire::SolveHeld, wire::SolvedHeld>(std::bind_front(&Host::serve, this)),
         services.rpc.serve<wire::GetFactorBlock, wire::FactorBlock>(
@@ -119,15 +118,14 @@ class HeldSolves::Host {
     std::erase_if(guests_, [](const auto& entry) { return entry.second.expired(); });
     const std::string key = request.job().input_digest() + request.job().id();
     if (guests_.contains(key)) return guests_.at(key).lock();
-    if (guests_.size() >= kMostGuests)
-      throw Failure(error(Code::failed, "{} hosts too many matrices", services_.directory.self().name));
-    const auto guest = std::make_shared<Guest>(services_, epochs_, request.job());
+    const auto guest = std::make_shared<Guest>(services_, epochs_, places_, request.job());
     guests_[key] = guest;
     return guest;
   }
 
   const Services& services_;
   Residents residents_;
+  GuestPlaces places_{kMostGuests};
   std::map<std::string, std::weak_ptr<Guest>> guests_;  // each lives while it has a request or an epoch
   std::map<std::string, Bytes> waiting_;                // by user
   Bytes all_waiting_ = 0;
@@ -136,8 +134,7 @@ class HeldSolves::Host {
   std::vector<Rpc::Registration> registrations_;
 };
 
-HeldSolves::HeldSolves(Services services, std::function<Bytes()> factor_bytes)
-    : services_(services), host_(std::make_unique<Host>(services_, std::move(factor_bytes))) {}
+HeldSolves::HeldSolves(Services services) : services_(services), host_(std::make_unique<Host>(services_)) {}
 HeldSolves::~HeldSolves() = default;
 
 Bytes HeldSolves::resident_bytes() const { return host_->resident_bytes(); }
