@@ -102,3 +102,38 @@ def test_one_voters_old_disk_does_not_vouch_for_a_majority_of_the_workers(new_cl
     wait_until(lambda: cluster.run("list", timeout=5).code == 0, "the recovery")
     cut_power_with_a_worker_lost()
     wait_until(lambda: cluster.run("list", timeout=5).code == 0, "a recovery without that worker")
+
+
+def test_retired_workers_do_not_help_dead_ones_to_bring_an_old_state_back(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    cluster, system = new_cluster(workers=8, rtt_ms=0), example("random", 40)
+    voters, few = cluster.nodes("voter"), [cluster.workers(site)[0] for site in cluster.sites()[:3]]
+    most = [name for name in cluster.workers() if name not in few]
+    retired, dead = most[:2], most[2:]
+
+    def live() -> set[str]:
+        return {node["name"] for node in cluster.ask("cluster")["nodes"] if node["live"]}
+
+    cluster.solve(system, id="earlier")
+    cluster.kill(*cluster.voters())
+    for voter in voters:
+        shutil.copytree(voter.data_dir, scratch / voter.name, ignore=shutil.ignore_patterns("*.run"))
+    cluster.restart(*cluster.voters())
+    wait_until(lambda: cluster.run("status", "earlier", timeout=5).code == 0, "the cluster to serve")
+    cluster.ask("drain", *retired, wait=True, timeout=120)
+    cluster.stop(*retired)
+    cluster.kill(*dead)
+    wait_until(lambda: live().isdisjoint(most), "their absence", every_s=0.5)
+    for name in most:
+        cluster.run("remove", name, force=True, timeout=5)
+    digest = cluster.solve(system, id="later", timeout=120)["result_sha256"]
+
+    cluster.kill(*few, *cluster.voters())
+    for voter in voters:
+        shutil.rmtree(voter.data_dir)
+        shutil.move(scratch / voter.name, voter.data_dir)
+    cluster.restart(*cluster.voters(), *most)
+    wait_until(lambda: "may have been removed" in cluster.run("recover", timeout=5).stderr, "the advice")
+    assert cluster.run("status", "later", timeout=5).code == 3
+    cluster.restart(*few)
+    assert cluster.finish("later", system, timeout=120)["result_sha256"] == digest

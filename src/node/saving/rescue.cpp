@@ -30,11 +30,17 @@ bool hears_most_workers(store::Store& store, const Directory& directory, const p
          store.quorum_inventory(job.rhs().bucket(), {});
 }
 
-bool is_held_without(const pb::Job& job, control::Matrix matrix, const Settings& settings) {
+bool is_needed_without(const pb::Job& job, control::Matrix matrix, const Settings& settings) {
   pb::Job idle = job;
   control::stop_taking_parts(idle);
   idle.set_recorded_state(idle.state()), idle.clear_acknowledgement_unrecorded();
-  return tenure_of(as_used_by(idle, std::move(matrix)), settings, control::time_for_expiry_s()).is_held();
+  matrix = as_used_by(idle, std::move(matrix));
+  // An idle load case does not hold the matrix, but will ask for it.
+  const auto will_ask = [&](const auto& use) {
+    return use.first != job.id() && use.second.phase() == pb::MatrixUse::WITHOUT_ROOM;
+  };
+  return tenure_of(matrix, settings, control::time_for_expiry_s()).is_held() ||
+         std::ranges::any_of(matrix.uses, will_ask);
 }
 
 // The client of a patch does not have the matrix under it. So the job that brought that takes it again,
@@ -51,7 +57,7 @@ pb::Job reopen_for_others(control::JobTable& table, store::Store& store, const D
                                      : missing.manifest || !missing.matrix_parts.empty();
     return lacks_own && hears_most_workers(store, directory, job);
   };
-  const bool wanted = is_held_without(job, table.matrices().peek(root), settings) &&
+  const bool wanted = is_needed_without(job, table.matrices().peek(root), settings) &&
                       (control::restores_matrix(job) || lacks_parts());
   if (!wanted && !control::restores_matrix(job)) return job;
   if (wanted) probe("node.matrix_taken_again");

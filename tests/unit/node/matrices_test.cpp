@@ -716,7 +716,7 @@ TEST_F(Matrices, ACacheWithAnOpenLoadCaseGetsItsParityOnceTheDisksHaveRoomAndNoS
   });
 }
 
-TEST_F(Matrices, ACacheWithAnIdleLoadCaseIsEvicted) {
+TEST_F(Matrices, ACacheWithAnIdleLoadCaseIsEvictedAndCanBeSentAgainForIt) {
   cluster.run([&] {
     solve("job");
     cluster.at("a1", [](Worker& w) { return w.uploads().create("open", {160}, "job", {}, {}, {true}); })
@@ -724,6 +724,8 @@ TEST_F(Matrices, ACacheWithAnIdleLoadCaseIsEvicted) {
     fill_for_a_while({kWorkers.begin(), kWorkers.end()});
     EXPECT_FALSE(matrix().stored);
     EXPECT_THAT(parts(), testing::IsEmpty());
+    sleep_for(Seconds(20)), solve("job");
+    EXPECT_EQ(solve("open", {}, "job").state(), pb::SOLVED);
   });
 }
 

@@ -21,10 +21,11 @@ class ReturningWorkers : public Histories {
   }
 
   // Returns the x of a job that only the few know.
-  std::string start_removed_workers_first(bool voters_have_a_copy = false, bool are_drained = false) {
+  std::string start_removed_workers_first(bool voters_have_a_copy = false, bool some_are_drained = false) {
     sleep_for(kUntilAllIsQuiet);
     const Snapshot voters = voters_have_a_copy ? cluster.etcd.snapshot() : empty;
-    are_drained ? drain_and_stop(most) : stop(most);
+    if (some_are_drained) drain_and_stop({most[0], most[1]});
+    stop(most);
     for (const std::string& name : most)
       ask([&](Worker& worker) { return worker.members().remove(name); }).value();
     const std::string x = solve("dam", 1);
