@@ -4,6 +4,19 @@
 #include "codec/low_rank/factor_code.hpp"
 
 namespace farsolve::codec {
+namespace {
+
+// An encoder's terms come to a few times its entries, and their rounding is in the error that it states.
+constexpr int kSpareBitsOfTerms = 5;
+
+// The stated error is that of the prediction, in which huge terms that cancel can swallow another. A product
+// takes the terms in another order, so their rounding counts too.
+std::int8_t log_error_in_any_order(std::int8_t stated, double terms) {
+  const int of_terms = int(biased_exponent(terms)) - kExponentBias - kFractionBits - kSpareBitsOfTerms;
+  return std::int8_t(std::clamp<int>(of_terms, stated, kUnknownError));
+}
+
+}  // namespace
 
 Result<Outline> outline_of(std::string_view coded) {
   return capture([&] {
@@ -84,11 +97,15 @@ void Decoder::walk(ByteReader& tree, const Piece& piece, const Visit& visit) {
     case Node::unpredicted:
       return visit(piece, nullptr);
     case Node::predicted:
-    case Node::measured:
+    case Node::measured: {
       factors_.shape = piece.shape;
-      integers_.start(tree), read_factors(integers_, kernels_, factors_), integers_.finish();
+      integers_.start(tree);
+      const double terms = read_factors(integers_, kernels_, factors_);
+      integers_.finish();
       factors_.log_error = node == Node::measured ? tree.read<std::int8_t>() : kUnknownError;
+      if (!checks_errors_) factors_.log_error = log_error_in_any_order(factors_.log_error, terms);
       return visit(piece, &factors_);
+    }
     case Node::quarters:
       expect(piece.can_be_quartered(), "only pieces of 32 rows and columns or more have quarters");
       for (const Piece& quarter : piece.quarters()) walk(tree, quarter, visit);

@@ -90,9 +90,13 @@ FARSOLVE_VECTORIZED void round_to_steps(double* __restrict x, Index count, int s
   }
 }
 
-FARSOLVE_VECTORIZED void from_steps(const Word* __restrict integers, Index count, int step,
+// Returns the bits that the integers use.
+FARSOLVE_VECTORIZED Word from_steps(const Word* __restrict integers, Index count, int step,
                                     double* __restrict x) {
-  for (Index j = 0; j < count; ++j) x[j] = double(std::int64_t(unzigzag(integers[j]))) * two_to(step);
+  Word used = 0;
+  for (Index j = 0; j < count; ++j)
+    x[j] = double(std::int64_t(unzigzag(integers[j]))) * two_to(step), used |= integers[j];
+  return used;
 }
 
 // The vectors of one factor, in turn.
@@ -112,15 +116,17 @@ class VectorCode {
     learn_offsets(row_.lengths, level, row_.count, offsets_.data());
   }
 
-  void read(IntegerReader& from, double* x) {
+  // Returns a bound on its numbers, which is at most twice the largest.
+  double read(IntegerReader& from, double* x) {
     const int step = int(from.get_bits(kExponentBits)) - kExponentOffset;
     expect(kFinestStep <= step && step <= kCoarsestStep, "its steps are within range");
     const Small level = Small(from.get_bits(kLevelBits) << kLevelShift);
     expected_orders(offsets_.data(), level, row_.count, row_.orders);
     from.get(row_);
-    from_steps(row_.integers, row_.count, step, x);
+    const Word used = from_steps(row_.integers, row_.count, step, x);
     kernels_.lengths(row_.integers, row_.padded, row_.lengths);
     learn_offsets(row_.lengths, level, row_.count, offsets_.data());
+    return used == 0 ? 0 : two_to(step + int(std::bit_width(used)) - 1);
   }
 
  private:
@@ -154,7 +160,7 @@ bool write_factors(Factors& factors, double noise, const Kernels& kernels, Integ
   return true;
 }
 
-void read_factors(IntegerReader& from, const Kernels& kernels, Factors& factors) {
+double read_factors(IntegerReader& from, const Kernels& kernels, Factors& factors) {
   factors.rank = Index(from.get_bits(kRankBits));
   expect(factors.rank >= 1 && factors.rank <= highest_rank(factors.shape), "its rank suits its shape");
   read_scales(from, factors.shape.rows, factors.scales.rows);
@@ -162,7 +168,12 @@ void read_factors(IntegerReader& from, const Kernels& kernels, Factors& factors)
   factors.left.resize(factors.rank * factors.u_numbers());
   factors.right.resize(factors.rank * factors.v_numbers());
   VectorCode left(kernels, factors.u_numbers()), right(kernels, factors.v_numbers());
-  for (Index l = 0; l < factors.rank; ++l) left.read(from, factors.u(l)), right.read(from, factors.v(l));
+  double terms = 0;
+  for (Index l = 0; l < factors.rank; ++l) {
+    const double largest_u = left.read(from, factors.u(l));
+    terms += largest_u * right.read(from, factors.v(l));
+  }
+  return terms;
 }
 
 }  // namespace farsolve::codec

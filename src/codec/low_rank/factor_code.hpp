@@ -11,6 +11,7 @@ namespace farsolve::codec {
 bool write_factors(Factors& factors, double noise, const Kernels& kernels, IntegerWriter& to);
 
 // Reads as many as the shape in `factors` has. Throws Failure.
-void read_factors(IntegerReader& from, const Kernels& kernels, Factors& factors);
+// Returns a bound on the sum of the terms' sizes, in the leaf's scales.
+double read_factors(IntegerReader& from, const Kernels& kernels, Factors& factors);
 
 }  // namespace farsolve::codec

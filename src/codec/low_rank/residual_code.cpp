@@ -10,7 +10,6 @@ namespace {
 constexpr int kSpareBitsBits = 6, kExponentBits = 11, kLevelBits = 12;
 constexpr int kLevelShift = 16 - kLevelBits;  // a level is written in quarters of a bit
 constexpr int kMostSpareBits = 40;
-constexpr int kMostCancelledBits = 16;
 // No reader takes the factors of a coarser leaf to be exact in any line.
 constexpr int kCloseLogError = -36;
 
@@ -64,15 +63,6 @@ FARSOLVE_VECTORIZED Word largest_error(const double* x, const double* predicted,
     largest = std::max(largest, std::int32_t(bits_of(error) >> 32) & 0x7fffffff);
   }
   return Word(largest) << 32;
-}
-
-// To 20 bits, likewise.
-FARSOLVE_VECTORIZED double largest_size(const double* x, Index count) {
-  std::int32_t largest = 0;
-#pragma omp simd reduction(max : largest)
-  for (Index j = 0; j < count; ++j)
-    largest = std::max(largest, std::int32_t(bits_of(x[j]) >> 32) & 0x7fffffff);
-  return std::bit_cast<double>(Word(largest) << 32);
 }
 
 // Readers take a row or column whose factors are all zero for zeros, whatever its scale. The exception is the
@@ -179,21 +169,10 @@ void ResidualCode::measure(const double* numbers, const double* predicted, int r
       largest_error_, largest_error(numbers, predicted, col_weights_.data(), two_to(-row_scale), row_.count));
 }
 
-// Huge terms that cancel can swallow another in the prediction, and not in a product that takes the terms in
-// another order. So their rounding must be small beside the stated error, or no worse than the entries' own.
 void ResidualCode::check_error(const Factors& factors, ConstTile tile) {
   expect(largest_error_ <= bits_of(two_to(factors.log_error)), "its factors are as close as it states");
   expect(factors.log_error > kCloseLogError || !hides_entries(factors, tile),
          "it has zeros where its factors have");
-  double terms = 0;
-  for (Index l = 0; l < factors.rank; ++l)
-    terms += largest_size(factors.u(l), factors.u_numbers()) * largest_size(factors.v(l), row_.count);
-  const double least_size = terms * two_to(-kMostCancelledBits);
-  if (least_size <= two_to(factors.log_error + kFractionBits)) return;
-  const double* const zeros = zeros_.zeros(row_.count);
-  for (Index i = 0; i < tile.shape.rows && largest_error_ < bits_of(least_size); ++i)
-    measure(tile[i], zeros, factors.scales.rows[i]);
-  expect(largest_error_ >= bits_of(least_size), "its terms do not cancel each other");
 }
 
 void ResidualCode::start(const Factors& factors) {

@@ -7,6 +7,7 @@
 
 #include "codec/decoder.hpp"
 #include "codec/encoder.hpp"
+#include "codec/low_rank/factor_code.hpp"
 #include "tests/unit/codec/tiles.hpp"
 
 namespace farsolve::codec {
@@ -157,24 +158,33 @@ TEST(CodecFormat, ACheckPassesWhatTheEncoderStatesAndNothingSmaller) {
   EXPECT_FALSE(decoder.check(coded, tile.tile()));
 }
 
-// The prediction adds the last term first, and loses it beside the others.
-TEST(CodecFormat, ACheckRefusesTermsThatCancelAndSwallowAnother) {
+// The prediction adds the last term first, and loses it beside the others. A product finds it. With uneven
+// scales, one row's numbers are as large as the terms that cancel in the others.
+TEST(CodecFormat, TermsThatCancelAndSwallowAnotherAreNotTakenForTheEntries) {
   const Shape shape{8, 8, 1};
-  Factors factors{shape, 3, {std::vector<Small>(8), std::vector<Small>(8)}};
-  for (const double term : {0x1p60, -0x1p60, 1.0}) factors.left.insert(factors.left.end(), 8, term);
-  factors.right.assign(3 * 8, 1);
-  std::vector<double> zeros(shape.numbers());
-  const Tile tile{zeros.data(), shape, 8};
-  ResidualCode residual(fastest_kernels());
-  IntegerWriter writer(fastest_kernels());
-  std::string bytes;
-  writer.start(kMiB), residual.write(tile, factors, 0, false, writer), writer.finish(bytes);
-  ASSERT_EQ(factors.log_error = residual.log_error(), -kUnknownError);
-  for (const bool checks : {false, true}) {
-    ByteReader from(bytes);
-    IntegerReader reader(fastest_kernels());
-    EXPECT_NE(capture([&] { reader.start(from), residual.read(reader, factors, tile, checks); }).ok(),
-              checks);
+  for (const bool is_uneven : {false, true}) {
+    Factors factors{shape, 3, {std::vector<Small>(8), std::vector<Small>(8)}};
+    for (const double term : {0x1p60, -0x1p60, 1.0}) factors.left.insert(factors.left.end(), 8, term);
+    factors.right.assign(3 * 8, 1);
+    std::vector<double> numbers(shape.numbers());
+    if (is_uneven) factors.scales.rows[0] = -60, factors.u(1)[0] = 0, std::fill_n(numbers.begin(), 8, 1);
+    const Tile tile{numbers.data(), shape, 8};
+    IntegerWriter writer(fastest_kernels());
+    ResidualCode residual(fastest_kernels());
+    std::string tree, rest, coded;
+    append(tree, Node::measured), writer.start(kMiB);
+    ASSERT_TRUE(write_factors(factors, -8, fastest_kernels(), writer));
+    writer.finish(tree), writer.start(kMiB), residual.write(tile, factors, 0, false, writer),
+        writer.finish(rest);
+    ASSERT_EQ(residual.log_error(), -kUnknownError);
+    append(tree, residual.log_error()), append_header(coded, shape), append_field(coded, tree), coded += rest;
+    double error = 0;
+    const auto serves = [&](const Piece&, const Factors& read) {
+      return error = two_to(read.log_error), false;
+    };
+    Decoder().for_each_piece(coded, shape, serves, [](auto...) {}).value();
+    EXPECT_GE(error, 1) << is_uneven;
+    EXPECT_GE(two_to(Decoder().factors(coded)->at(0).factors->log_error), 1) << is_uneven;
   }
 }
 
