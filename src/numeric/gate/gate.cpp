@@ -6,6 +6,8 @@ namespace {
 // Within these powers of two, FP64 holds every product and square of a comparison, and is much the quicker.
 constexpr int kModestScale = 100;
 constexpr double kModestNorm = 0x1p200;
+// In any of our scales, the moduli in a row of S add up to more.
+constexpr double kLeastRowSum = 0.25;
 
 bool are_modest(const std::vector<int>& exponents) {
   return std::ranges::all_of(exponents, [](int exponent) { return std::abs(exponent) <= kModestScale; });
@@ -85,20 +87,26 @@ Wide Gate<E>::fit_into_range(Trial<E>& trial, std::span<E> x) const {
 template <Entry E>
 std::vector<Measurement<E>> Gate<E>::measure(std::span<Trial<E>* const> trials, Summation summation) const {
   const Index count = std::ssize(trials);
-  const bool wants_row_sums = system_.scaling.estimated && row_sums_.empty();
-  const Matrix<E> x(n_, count + wants_row_sums);
-  if (wants_row_sums) std::fill_n(x.column(count), n_, E(1));
+  const bool wants_sizes = !is_by_factors(summation) && row_sums_.empty();
+  // Otherwise the rows were scaled first, and R·|A|·1 shows their sizes too.
+  const bool wants_scales =
+      wants_sizes && !(system_.scaling.size_exponents.empty() && unmended_rows_.empty());
+  const Matrix<E> x(n_, count + wants_sizes + wants_scales);
   std::vector<Wide> units;
+  std::optional<Wide> unit_of_scales;
   system_.compute([&] {
     for (Index k = 0; k < count; ++k) units.push_back(fit_into_range(*trials[k], std::span(x.column(k), n_)));
+    if (wants_sizes) std::fill_n(x.column(count), n_, E(1));
+    if (!wants_scales) return;
+    Trial<E> ones{.y = Vector<E>(n_, E(1))};
+    unit_of_scales = fit_into_range(ones, std::span(x.column(count + 1), n_));
   });
   const Products<E> products = system_.multiply(x, summation);
   const auto fits = [&](const auto& sum) { return sum.rows == n_ && sum.cols == x.cols; };
   require(fits(products.signed_sum) && fits(products.absolute_sum) &&
               (summation != Summation::doubled || fits(products.remainder)),
           "the products have the shape of x");
-  if (wants_row_sums && row_sums_.empty())
-    row_sums_.assign(products.absolute_sum.column(count), products.absolute_sum.column(count) + n_);
+  if (wants_sizes && row_sums_.empty()) take_sizes(products, count, unit_of_scales);
   std::vector<Measurement<E>> measurements;
   system_.compute([&] {
     for (Index k = 0; k < count; ++k) {
@@ -110,6 +118,22 @@ std::vector<Measurement<E>> Gate<E>::measure(std::span<Trial<E>* const> trials, 
   return measurements;
 }
 
+// From R·|A|·1, and |S|·1·unit if that follows it. All are lower bounds, so they never flatter an x.
+template <Entry E>
+void Gate<E>::take_sizes(const Products<E>& products, Index column,
+                         std::optional<Wide> unit_of_scales) const {
+  row_sums_.assign(products.absolute_sum.column(column), products.absolute_sum.column(column) + n_);
+  const Wide least_scale = power<Wide>(std::ranges::min(cols_));
+  norm_ = 0;
+  for (Index i = 0; i < n_; ++i) {
+    const Wide sum = std::isfinite(row_sums_[i]) ? row_sums_[i] : 0;
+    norm_ = std::max(norm_, sum * power<Wide>(-rows_[i]));
+    const Wide scaled =
+        unit_of_scales ? products.absolute_sum(i, column + 1) / *unit_of_scales : sum * least_scale;
+    row_sizes_.push_back(float(std::min<Wide>(scaled / kLeastRowSum, 1)));
+  }
+}
+
 // The products are S·y·unit and |S|·|y|·unit. The trial's own unit cancels in every ratio.
 template <Entry E>
 template <class Real>
@@ -118,7 +142,7 @@ std::optional<Measurement<E>> Gate<E>::compare(const Trial<E>& trial, const Prod
   const E* const product = products.signed_sum.column(column);
   const double* const magnitude = products.absolute_sum.column(column);
   using Number = std::conditional_t<std::floating_point<E>, Real, std::complex<Real>>;
-  Norms<Real> y, x, c, b, r, unscaled_r, sizes, unmended_r, unmended_c;
+  Norms<Real> y, x, c, b, r, unscaled_r, sizes, unscaled_sizes, unmended_r, unmended_c;
   for (Index i = 0; i < n_; ++i) {
     const Real unknown = modulus(Number(trial.y[i])), rhs = modulus(Number(trial.c[i]));
     y.add(unknown), x.add(unknown * power<Real>(cols_[i]));
@@ -142,21 +166,24 @@ std::optional<Measurement<E>> Gate<E>::compare(const Trial<E>& trial, const Prod
     result.residual[i] = E(residual);
     if (trial.c[i] != E(0) || products.remainder.cols == 0) rounded_size = std::max(rounded_size, size);
     r.add(error), unscaled_r.add(error * power<Real>(-rows_[i])), sizes.add(size);
+    unscaled_sizes.add(size * power<Real>(-rows_[i]));
     if (!unmended_rows_.empty()) {
       const Real factor = power<Real>(unmended_rows_[i]) * power<Real>(-rows_[i]);
       unmended_r.add(factor * (error + (products.remainder.cols == 0 ? kEpsilon * size : 0)));
       // An entry that no estimate has seen makes its row's load count for less.
-      const Real unseen = row_sums_.empty() ? 1 : std::max<Real>(1, factor * row_sums_[i] / 2);
+      const Real unseen =
+          !system_.scaling.estimated || row_sums_.empty() ? 1 : std::max<Real>(1, factor * row_sums_[i] / 2);
       unmended_c.add(factor * modulus(Number(trial.c[i])) / unseen);
     }
     if (error == 0) continue;
-    const bool vanishes = size <= vanishing_size && error <= vanishing_residual;
+    const Real row_size = row_sizes_.empty() ? 1 : row_sizes_[i];
+    const bool vanishes = size <= row_size * vanishing_size && error <= row_size * vanishing_residual;
     const Real ratio = std::abs(error / size);
     result.row_errors[i] = float(ratio);
     any_vanishes |= vanishes;
     result.needs_zeros |= trial.c[i] == E(0) && ratio > 0.1;
     unguarded = std::max(unguarded, ratio);
-    guarded = std::max(guarded, vanishes ? error / (size + y.inf) : ratio);
+    guarded = std::max(guarded, vanishes ? error / (size + row_size * y.inf) : ratio);
   }
   if (std::same_as<Real, double> &&
       !std::ranges::all_of(std::array{y.one, c.one, r.one, sizes.one}, is_modest))
@@ -164,7 +191,6 @@ std::optional<Measurement<E>> Gate<E>::compare(const Trial<E>& trial, const Prod
   if (!std::isfinite(y.one + r.one + sizes.one)) return result;
 
   const Scaling& scaling = system_.scaling;
-  const Wide norm_a = scaling.norm_inf * wide_power_of_two(scaling.norm_inf_exponent);
   // The roundings of a row's terms add up as squares, and no term is much larger than ‖y‖∞.
   // A user who checks x with plain sums sees √n times more, and should not see a large residual either.
   // The cap keeps a condition of 1e12 solvable at any n. A row with no load, such as a sum of reactions,
@@ -176,19 +202,20 @@ std::optional<Measurement<E>> Gate<E>::compare(const Trial<E>& trial, const Prod
                                                             unmended_r.two() / unmended_c.two())
                         : c.inf > 0 && unmended_r.inf > 0 ? kInfinity
                                                           : 0;
-  result.errors = {.normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
-                   .unguarded = double(unguarded),
-                   .guarded = double(guarded),
-                   .componentwise = double(unguarded <= bound() ? unguarded : guarded),
-                   .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
-                   .residual = double(r.two()),
-                   .relative_residual = double(relative),
-                   .promised_residual = double(std::max(relative, unmended)),
-                   .size = double(y.inf),
-                   .stiffness = double(r.two() / y.two()),
-                   .largest_residual = double(r.inf),
-                   .largest_terms = double(sizes.inf),
-                   .has_vanishing_rows = any_vanishes};
+  result.errors = {
+      .normwise = double(unscaled_r.inf / std::max<Wide>(norm_ * x.inf + b.inf, unscaled_sizes.inf)),
+      .unguarded = double(unguarded),
+      .guarded = double(guarded),
+      .componentwise = double(unguarded <= bound() ? unguarded : guarded),
+      .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
+      .residual = double(r.two()),
+      .relative_residual = double(relative),
+      .promised_residual = double(std::max(relative, unmended)),
+      .size = double(y.inf),
+      .stiffness = double(r.two() / y.two()),
+      .largest_residual = double(r.inf),
+      .largest_terms = double(sizes.inf),
+      .has_vanishing_rows = any_vanishes};
   return result;
 }
 

@@ -57,7 +57,8 @@ struct Measurement {
   std::vector<double> terms = {};  // |S||y|
 };
 
-// Measures trials against the stored input, without the factors.
+// Measures trials against the stored input, without the factors. Nor does it believe the survey that found
+// the scales: its first exact pass also measures ‖A‖∞, and the size of each row of S.
 template <Entry E>
 class Gate {
  public:
@@ -86,6 +87,7 @@ class Gate {
 
  private:
   Wide fit_into_range(Trial<E>& trial, std::span<E> x) const;
+  void take_sizes(const Products<E>& products, Index column, std::optional<Wide> unit_of_scales) const;
   bool round_through(Vector<E>& y, Wide unit, std::span<E> x) const;
   // Nothing, if the range of Real is too small.
   template <class Real>
@@ -97,8 +99,10 @@ class Gate {
   const std::vector<int>&rows_ = system_.scaling.row_exponents, &cols_ = system_.scaling.col_exponents;
   const std::vector<int>& unmended_rows_ = system_.scaling.unmended_row_exponents;
   bool has_modest_scales_;
-  // If the scales are estimated: R·|A|·1, which bounds each row's largest entry. The first pass brings it.
-  mutable std::vector<double> row_sums_;
+  // From the first exact pass. Until then the survey's word serves, for near passes, which accept no x.
+  mutable std::vector<double> row_sums_;  // R·|A|·1
+  mutable std::vector<float> row_sizes_;  // 1, or less if the row of S is far smaller than it should be
+  mutable Wide norm_ = system_.scaling.norm_inf * wide_power_of_two(system_.scaling.norm_inf_exponent);
 };
 
 }  // namespace farsolve::numeric

@@ -48,22 +48,26 @@ Products<E> Look<E>::multiply(View<const E> x, Summation summation) {
   const Index n = x.rows, count = system_.entry_errors.scrutiny == Scrutiny::short_numbers
                                       ? std::min(n, std::max(kFewestColumns, kMostEntries / n))
                                       : 0;
-  const auto wider = Matrix<E>::zeros(n, x.cols + 1 + count);
+  Index ones = 0;  // the gate has usually brought them
+  while (ones < x.cols &&
+         std::any_of(x.column(ones), x.column(ones) + n, [](E entry) { return entry != E(1); }))
+    ++ones;
+  const Index first = std::max(x.cols, ones + 1);
+  const auto wider = Matrix<E>::zeros(n, first + count);
   copy<E>(x, wider.col_range(0, x.cols));
-  std::fill_n(wider.column(x.cols), n, E(1));
-  for (Index k = x.cols; const Index j : spread_columns(n, count)) wider(j, ++k) = 1;
+  std::fill_n(wider.column(ones), n, E(1));
+  for (Index k = first; const Index j : spread_columns(n, count)) wider(j, k++) = 1;
   const Products<E> products = multiply_(wider, summation);
-  system_.compute([&] { take(products, x.cols, count); });
+  system_.compute([&] { sums_ = products.columns(ones, 1), take(products, first, count); });
   if (count > 0) count_in(rounding_.of_all);
   return products.columns(0, x.cols);
 }
 
 template <Entry E>
 void Look<E>::take(const Products<E>& products, Index first, Index count) {
-  sums_ = products.columns(first, 1);
   if (count == 0) return;
   const Matrix<E> entries =
-      unscaled_columns<E>(system_.scaling, products.signed_sum.col_range(first + 1, first + 1 + count));
+      unscaled_columns<E>(system_.scaling, products.signed_sum.col_range(first, first + count));
   rounding_ = rounding_of_entries(as_reals(std::span(entries.data, entries.rows * count)));
   if (rounding_.of_all > 0 && sums_rule_out_a_print<E>(entries, sums_))
     rounding_.of_all = rounding_.of_most = 0;

@@ -134,7 +134,8 @@ TEST(NearPasses, ServeALoadCaseWithoutAWitness) {
   nearly.exact.clear();
   const Answer<double> answer = find_answer(nearly.system, problem.b);
   ASSERT_EQ(nearly.exact.size(), 1);
-  EXPECT_EQ(nearly.exact[0].cols, 1);
+  ASSERT_EQ(nearly.exact[0].cols, 2);
+  EXPECT_EQ(std::count(nearly.exact[0].column(1), nearly.exact[0].column(1) + 600, 1.0), 600);  // the gate's
   EXPECT_TRUE(nearly.has_seen(answer.x));
 }
 

@@ -191,8 +191,9 @@ TEST(ShortNumbers, OfAMatrixTooLargeToSeeWholeShowInSomeColumnsAndTakeNoPass) {
   EXPECT_DOUBLE_EQ(first.judged.of_matrix, 5e-9);
 
   system.certificate = first.certificate();
-  system.multiply = [multiply = system.multiply](View<const double> x, Summation summation) {
-    EXPECT_EQ(x.cols, 1) << "a certificate spares the look";
+  bool is_first = true;
+  system.multiply = [&is_first, multiply = system.multiply](View<const double> x, Summation summation) {
+    EXPECT_EQ(x.cols, 1 + std::exchange(is_first, false)) << "a certificate spares all but the gate's ones";
     return multiply(x, summation);
   };
   EXPECT_DOUBLE_EQ(find_answer(system, problem.b).judged.of_matrix, 5e-9);
