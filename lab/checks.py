@@ -56,7 +56,7 @@ def plan(cores: int, reports: Path, pytest_arguments: Sequence[str]) -> list[Sta
             ctest("unit-tests", "--exclude-regex", cores, niceness=0),
             # It has no real clock, so it can do with what the others leave.
             ctest("simulation", "--tests-regex", max(1, cores // 8), niceness=19),
-            pytest("shared-cluster", "shared", follows=["unit-tests", "julia"])]
+            pytest("shared-cluster", "shared", follows=["unit-tests", "julia", "capytaine"])]
     beside = []
     # FARSOLVE_ALL_TESTS adds the sanitizers and the slowest tests on under four cores. Off, since the rest
     # alone takes some 75 minutes on two (journal/0572), where the whole was not timed.
@@ -69,7 +69,8 @@ def plan(cores: int, reports: Path, pytest_arguments: Sequence[str]) -> list[Sta
         print("Skipping the sanitizers, whose builds take too long here. Set FARSOLVE_ALL_TESTS to run them.")
     return [Stage("packages", ["scripts/install", *(ROOT / "scripts/test-packages.txt").read_text().split()],
                   is_shown=True),
-            Stage("julia", ["scripts/install-julia"]),
+            Stage("julia", ["scripts/install-conda", "julia"]),
+            Stage("capytaine", ["scripts/install-conda", "capytaine"], follows=["julia"]),
             Stage("build", ["scripts/build", "all"]),
             *busy,
             pytest("own-clusters", "not shared", follows=[stage.name for stage in busy], is_shown=True),

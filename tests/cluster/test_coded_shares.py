@@ -175,6 +175,27 @@ def test_only_other_numbers_after_the_commit_keep_it_from_being_repeated(cluster
     cluster.finish(job_id, system)
 
 
+def test_columns_that_are_put_are_the_job_that_senders_have_coded(cluster: Cluster) -> None:
+    n = 2600  # more than the C library keeps back, so that its columns travel as pieces
+    a, b, job_id = ring(n), np.cos(np.arange(n)), new_id()
+    with farsolve.Client(cluster.config) as client:
+        run = client.begin(job_id)
+        for rows in slice(0, n // 2), slice(n // 2, n):
+            client.upload(a[rows], id=job_id, n=n, rows=rows, run=run, coding="coded")
+        x = client.commit(job_id, b, run=run).result()
+
+    def repeat_by_columns(numbers: Array) -> Array:
+        job = c.Job(job_id, n, c.REAL)
+        for first in range(0, n, 200):
+            job.put(0, first, np.asfortranarray(numbers[:, first:first + 200]))
+        return job.solve(b)
+
+    assert cluster.status(job_id)["matrix"]["coded"] and np.array_equal(repeat_by_columns(a), x)
+    a[7, 2000] *= 2
+    with pytest.raises(c.Refusal):
+        repeat_by_columns(a)
+
+
 def test_pipes_code_their_whole_strips_and_name_a_nan(cluster: Cluster, scratch: Path) -> None:
     system, job_id = system_of(scratch, A), new_id()
     run = cluster.ask("begin", job_id)["run"]

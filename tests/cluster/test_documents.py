@@ -204,7 +204,7 @@ def test_the_blocks_of_a_page_run_in_order(page: str, scratch: Path, monkeypatch
 JULIA = shutil.which("julia", path=f"{ROOT}/build/julia/bin:{os.environ['PATH']}")
 
 
-@pytest.mark.skipif(not JULIA, reason="there is no Julia, which scripts/install-julia tries to get")
+@pytest.mark.skipif(not JULIA, reason="there is no Julia, which scripts/install-conda tries to get")
 @pytest.mark.usefixtures("configured")
 def test_the_recipe_for_julia_solves_and_reports_a_refusal(scratch: Path) -> None:
     [recipe] = (block.text for block in blocks("docs/recipes.md") if block.mark == "julia")

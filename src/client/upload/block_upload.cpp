@@ -97,6 +97,17 @@ UploadObserver giving_up_once(const std::atomic<bool>& closing, UploadObserver o
   return observer;
 }
 
+// What a commit says of the coded matrix that has this manifest.
+Json describe_slabs(const PartDigests& manifest) {
+  Json parts = Json::array();
+  codec::Sum all;
+  for (const auto& [index, digest] : manifest) {
+    parts.push_back(digest);
+    if (index + 1 < std::ssize(manifest)) all += codec::Sum::decode(from_hex(digest).value()).value();
+  }
+  return {{"matrix_parts", parts}, {"cut_sha256", parts.back()}, {"matrix_sum", to_hex(all.encode())}};
+}
+
 }  // namespace
 
 // Tiles that are handed over one by one so become the strided piece that they are.
@@ -523,6 +534,10 @@ void BlockUpload::prepare(Submission& submission) {
   submission.run = shape_.at("run");
   submission.own_shape = cut_;
   submission.own_parts = recognised_parts_.empty() ? digests_ : recognised_parts_;
+  // A coded matrix has its slabs' sums, and then its cut.
+  if (!recognised_parts_.empty() && (std::ssize(recognised_parts_) != cut_.count() ||
+                                     recognised_parts_.rbegin()->second == uploader_.cut_sha256()))
+    submission.own_slabs = describe_slabs(recognised_parts_);
   if (uploader_.is_whole_matrix(digests_)) submission.own_fingerprint = fingerprint_.hex();
   if (has_all_in_strips()) {
     submission.own_slabs = strips_->slabs().describe();

@@ -115,8 +115,12 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
     if (before && before->state() == pb::RUNNING) transaction.puts.push_back(end_of_run(after));
   }
   const bool awaited = before && awaits_acknowledgement(*before);
-  if (before && before->state() == pb::UPLOADING && awaits_acknowledgement(after))
+  if (before && before->state() == pb::UPLOADING && awaits_acknowledgement(after)) {
     transaction.puts.push_back({binding_key(after.id()), to_hex(after.input_digest())});
+    if (!after.input_in_any_form().empty())
+      transaction.puts.push_back(
+          {any_form_key(after.id()), to_hex(after.input_in_any_form() + after.input_digest())});
+  }
   if (awaited && after.state() == pb::UPLOADING) {
     transaction.erasures.push_back(KeyRange::under(log_prefix(after.id())));
     transaction.puts.push_back(
@@ -209,18 +213,23 @@ class Rewrite {
 
   // Nearly every id has none, so it is read only along with the first try.
   void hold_to_binding(const pb::Job& job, Transaction& transaction) {
-    const KeyRange key = KeyRange::only(binding_key(job.id()));
-    const std::size_t place = std::ranges::find(reads_, key, &Read::range) - reads_.begin();
-    if (place == reads_.size()) reads_.push_back({key}), transaction.reads.push_back({key});
-    const Entry binding = place < seen_.reads.size() ? seen_.single(place) : Entry();
-    if (binding.modified != 0 && binding.value != to_hex(job.input_digest())) {
+    const auto read = [&](const std::string& name) {
+      const KeyRange key = KeyRange::only(name);
+      const std::size_t place = std::ranges::find(reads_, key, &Read::range) - reads_.begin();
+      if (place == reads_.size()) reads_.push_back({key}), transaction.reads.push_back({key});
+      return place < seen_.reads.size() ? seen_.single(place) : Entry();
+    };
+    const Entry binding = read(binding_key(job.id())), any_form = read(any_form_key(job.id()));
+    const bool is_same = binding.value == to_hex(job.input_digest()) ||
+                         any_form.value == to_hex(job.input_in_any_form()) + binding.value;
+    if (binding.modified != 0 && !is_same) {
       probe("control.id_stayed_bound");
       throw Failure(error(Code::conflict,
                           "the id {} is taken: different data was committed under it, and lost before its "
                           "acknowledgement; submit that again, or choose another id",
                           job.id()));
     }
-    transaction.conditions.push_back({key.begin, binding.modified});
+    transaction.conditions.push_back({binding_key(job.id()), binding.modified});
   }
 
   Draft draft_from(const pb::JobRecord& record, const JobEdit& edit, const Transaction& so_far) const {

@@ -381,8 +381,8 @@ HttpReply Api::acknowledgement(const HttpRequest& request) {
   const JobView view{worker_.jobs().glance(managed_job(request)).value()};
   check_input(request, view.job);
   Json document = acknowledgement_document(view, parameter(request, "run"));
-  if (view.job.input_digest().empty() || view.job.matrix().has_patched() || view.job.matrix().has_coding() ||
-      parameter(request, "parts") != "1")
+  if (view.job.input_digest().empty() || view.job.matrix().has_patched() ||
+      (view.job.matrix().has_coding() && !view.job.matrix_of().empty()) || parameter(request, "parts") != "1")
     return reply_with(document);
   // The manifest of a job that has ended is only a cache.
   const auto manifest = worker_.store().get_blob(view.job.matrix().manifest());

@@ -102,6 +102,11 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
         std::max(submission.matrix_rounding.value_or(0), is_its_own ? 0 : rounding_of(sealed)));
     matrix.set_fingerprint(submission.fingerprint);
   }
+  if (submission.matrix_parts && !submission.fingerprint.empty()) {
+    pb::Blob numbers;
+    numbers.add_digests(fmt::format("{} {}", name_of(matrix.dtype()), submission.fingerprint));
+    job.set_input_in_any_form(input_digest(submission, numbers));
+  }
   if (submission.coding && submission.assembled)
     matrix.mutable_coding()->set_sent_bytes(matrix.coding().stored_bytes());
   const bool brings_numbers = submission.matrix_parts || submission.shape.has_patch();
