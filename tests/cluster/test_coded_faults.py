@@ -1,5 +1,7 @@
 """Slabs that are lost before the acknowledgement are sent again, and none is lost after it."""
 
+from pathlib import Path
+
 import pytest
 from common import TAKEN, Example, NewCluster
 
@@ -49,3 +51,17 @@ def test_a_load_case_that_has_lost_a_coded_matrix_and_its_cut_takes_them_again_u
     cluster.watch("case", lambda job: "Submit the same A" in (job["reason"] or ""))
     assert cluster.run("submit", other.a, system.b, id="case").code == TAKEN
     cluster.solve(system, id="case")
+
+
+def test_a_backup_that_lacks_a_coded_matrix_brings_back_its_proof_and_with_that_its_cut(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    lost, system = new_cluster(workers=3, sites=3, rtt_ms=0), example("dam", 900)
+    lost.solve(system, id="job", coding="coded")
+    lost.watch("job", lambda job: job["acknowledged"])
+    cut = lost.request("GET", "/v1/jobs/job/cut")
+    assert cut.status == 200 and lost.ask("backup", scratch / "backup")["pinned"] == 0
+    lost.down()
+    cluster = new_cluster(workers=3, sites=3, rtt_ms=0)
+    cluster.ask("restore", scratch / "backup")
+    assert not cluster.status("job")["matrix"]["stored"]
+    assert cluster.request("GET", "/v1/jobs/job/cut").body == cut.body

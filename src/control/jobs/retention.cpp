@@ -99,6 +99,15 @@ Retention beside_matrix(const pb::Job& job, const Look& look, const Settings& se
   return tenure.stored || seen.single(0).value != kMatricesAgree ? Retention::cache : Retention::drop;
 }
 
+// Whether some job keeps the matrix of that upload, and so may take its slabs again.
+bool is_stored_for_others(const BucketName& name, const Look& look, const Settings& settings) {
+  const Outcome seen = look(
+      {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(name.job_id)}, {KeyRange::only(kServedAtKey)}});
+  const Matrix matrix = in_upload(matrix_in(seen.reads[1], seen.single(2)), name.upload);
+  return seen.single(0).value != kMatricesAgree ||
+         tenure_of(matrix, settings, time_for_expiry_s()).retention != Retention::drop;
+}
+
 Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Look& look,
                  const Settings& settings) {
   const pb::Job& job = record.job();
@@ -111,10 +120,12 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
     if (!record.has_job() || has_ended(job.state())) return Retention::drop;
     return is_of_dropped_upload(bucket, job) ? Retention::cache : Retention::keep;
   }
-  // The proof of a coded matrix whose commit did not succeed.
-  if (bucket.kind == "result" && bucket.upload != 0 && job.state() != pb::DELETED &&
-      is_of_dropped_upload(bucket, job))
-    return Retention::cache;
+  // The proof of a coded matrix, whose job is deleted or has been committed with another.
+  if (bucket.kind == "result" && bucket.upload != 0 &&
+      (job.state() == pb::DELETED || is_of_dropped_upload(bucket, job))) {
+    if (is_stored_for_others(bucket, look, settings)) return Retention::keep;
+    if (job.state() != pb::DELETED) return Retention::cache;
+  }
   const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch" || bucket.kind == "replies";
   if (saves_work && job.state() == pb::RUNNING && job.progress().result_lacks_room()) return Retention::cache;
   if (record.has_job() && !has_ended(job.state())) return Retention::keep;

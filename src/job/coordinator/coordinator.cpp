@@ -15,6 +15,7 @@
 #include "job/coordinator/haste.hpp"
 #include "job/coordinator/low_rank/analyse.hpp"
 #include "job/coordinator/low_rank/run.hpp"
+#include "job/coordinator/record/false_matrix.hpp"
 #include "job/coordinator/record/lost_parts.hpp"
 #include "job/coordinator/record/stall_detector.hpp"
 #include "job/group/rounding.hpp"
@@ -270,7 +271,12 @@ class Coordinator {
   bool follow(const Disproofs::Ruling& ruling, JobJournal& job_journal) {
     if (ruling.voids_attempt)
       probe("proof.voided_attempt"), carried_.forget_matrix(), job_journal.void_attempt();
-    if (ruling.failure) return end(job_journal, pb::FAILED, *ruling.failure), false;
+    if (ruling.failure) {
+      pb::Job& job = job_journal.job();
+      if (!mend_matrix(services_, job, ruling))
+        return end(job_journal, pb::FAILED, *ruling.failure + ", and submit A again under a new id"), false;
+      if (job.state() != pb::RUNNING) return false;
+    }
     if (ruling.pause) return set_aside(job_journal.job(), *ruling.pause), false;
     return true;
   }

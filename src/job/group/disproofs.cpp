@@ -43,12 +43,19 @@ Disproofs::Ruling Disproofs::rule() {
     if (doubt.has_sound_copy ||
         (std::ssize(doubt.readers) < kReadersThatConvict && std::ssize(doubt.epochs) < kEpochsThatConvict))
       continue;
-    probe("proof.refused_matrix");
-    ruling.failure = fmt::format(
-        "the stored matrix is not the one that was sent: its part {} does not have the sender's checksum. "
-        "Submit A again under a new id, and do not trust earlier answers from this copy",
-        part);
-    break;
+    ruling.convicted.push_back(part);
+  }
+  if (ruling.convicted.empty()) return ruling;
+  probe("proof.convicted_matrix");
+  ruling.failure = fmt::format(
+      "the stored matrix is not the one that was sent: its part {} does not have the sender's checksum. Do "
+      "not "
+      "trust earlier answers from this copy",
+      ruling.convicted[0]);
+  // They have read what is there.
+  for (const Index part : ruling.convicted) {
+    for (const std::string& reader : parts_.at(part).readers) suspects_.erase(reader);
+    parts_.erase(part);
   }
   return ruling;
 }

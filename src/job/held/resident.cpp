@@ -11,7 +11,6 @@
 #include "job/protocol/guests.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "matrix/patches/chain.hpp"
-#include "matrix/sources/part_blocks.hpp"
 #include "numeric/stated_scaling.hpp"
 #include "numeric/system/adjoint_products.hpp"
 #include "numeric/system/doubled_products.hpp"
@@ -57,12 +56,12 @@ class WholeMatrix {
  public:
   WholeMatrix(const Services& services, const pb::Job& job)
       : shape_(matrix_shape(services, job)), threads_(services.directory.self().threads) {
-    std::vector<matrix::Part> located;
-    for (const wire::StoredBlock& part : parts_in(services, job, shape_, locate_blocks(services, job, {})))
-      located.push_back(decode(part));
     const pb::PatchHolders holders = job.matrix().has_patched()
                                          ? matrix::locate_patches(services.store, job.matrix())
                                          : pb::PatchHolders();
+    const auto parts = parts_in(services, job, shape_, locate_blocks(services, job, {}), holders);
+    std::vector<matrix::Part> located;
+    for (const wire::StoredBlock& part : parts) located.push_back(decode(part));
     const matrix::Rows rows(open_source(services, job, holders), std::move(located), kPartsFetchedAtOnce);
     if (checksum_of_order(rows.shape()) != checksum_of_order(shape_))
       throw Failure(error(Code::corrupt, "its host has read it in another order"));
@@ -72,7 +71,7 @@ class WholeMatrix {
         for (Index i = 0; i < tile.rows; ++i)
           shape_.spread_row(tile, i, row(shape_.rows.member(tile.first_row + i)).template as<double>());
       });
-      if (content == matrix::content_of(part)) return;
+      if (content == content_to_show(parts[part.index])) return;
       probe("proof.refused_resident");
       throw Failure(error(Code::corrupt, "its part {} does not have the sender's checksum", part.index));
     });

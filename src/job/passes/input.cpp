@@ -12,6 +12,7 @@
 #include "matrix/sources/part_blocks.hpp"
 #include "matrix/sources/patched.hpp"
 #include "matrix/sources/stored.hpp"
+#include "matrix/sources/tally.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -56,7 +57,8 @@ std::vector<wire::StoredBlock> locate_blocks(const Services& services, const pb:
 }
 
 std::vector<wire::StoredBlock> parts_in(const Services& services, const pb::Job& job,
-                                        const matrix::Shape& shape, std::vector<wire::StoredBlock> blocks) {
+                                        const matrix::Shape& shape, std::vector<wire::StoredBlock> blocks,
+                                        const pb::PatchHolders& patch_holders) {
   if (job.matrix().has_computed()) return blocks;
   std::vector<matrix::Part> located;
   for (const wire::StoredBlock& block : blocks) located.push_back(decode(block));
@@ -76,6 +78,12 @@ std::vector<wire::StoredBlock> parts_in(const Services& services, const pb::Job&
     if (!std::ranges::all_of(part.holders, is_slow)) std::erase_if(part.holders, is_slow);
     parts.push_back(encode(part));
   }
+  if (!job.matrix().has_patched()) return parts;
+  for (const auto& [part, tally] :
+       matrix::gather_tallies(services.patch_reader, job.matrix(), patch_holders)) {
+    validate(is_below(part, std::ssize(parts)), "a tally is of a part");
+    parts[part].set_tally(tally);
+  }
   return parts;
 }
 
@@ -83,9 +91,10 @@ Input::Input(const Services& services, const pb::Job& job, std::vector<wire::Sto
              const WorkerGroup& worker_group, pb::PatchHolders patch_holders)
     : worker_group_(worker_group),
       shape_(matrix_shape(services, job)),
-      parts_(parts_in(services, job, shape_, std::move(blocks))),
+      parts_(parts_in(services, job, shape_, std::move(blocks), patch_holders)),
       is_computed_(job.matrix().has_computed()),
-      patch_holders_(std::move(patch_holders)) {
+      // A holder may have misled the readers. Without holders, each takes whole parts from the store.
+      patch_holders_(worker_group.disproofs().has_voided() ? pb::PatchHolders() : std::move(patch_holders)) {
   for (wire::StoredBlock& part : parts_) worker_group.disproofs().avoid_suspects(part);
 }
 

@@ -14,9 +14,10 @@ namespace farsolve::job {
 // worker is not waited for if its twin answers. Throws Failure.
 std::vector<wire::StoredBlock> locate_blocks(const Services& services, const pb::Job& job,
                                              const Exclusions& exclusions, bool in_haste = false);
-// The parts that those make up, and those that patches have appended.
+// The parts that those make up, and those that patches have appended, each with its tally.
 std::vector<wire::StoredBlock> parts_in(const Services& services, const pb::Job& job,
-                                        const matrix::Shape& shape, std::vector<wire::StoredBlock> blocks);
+                                        const matrix::Shape& shape, std::vector<wire::StoredBlock> blocks,
+                                        const pb::PatchHolders& patch_holders);
 
 // Where the parts of a job's matrix are, among a worker group.
 class Input {

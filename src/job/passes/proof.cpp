@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "matrix/sources/part_blocks.hpp"
+#include "matrix/sources/tally.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -36,6 +37,10 @@ void check_against_sender(const pb::Coding& coding, std::span<const matrix::Part
         error(Code::corrupt, "the stored parts of A do not add up to the sum that its sender took"));
 }
 
+Digest content_to_show(const wire::StoredBlock& part) {
+  return matrix::with_tally(matrix::content_of(decode(part)), part.tally());
+}
+
 bool Proof::has_premises(const std::string& reader, const wire::PartsRead& reply) const {
   if (!reply.has_premises()) return probe("proof.believed_earlier_release"), true;
   const wire::Premises& used = reply.premises();
@@ -48,10 +53,13 @@ bool Proof::has_premises(const std::string& reader, const wire::PartsRead& reply
 bool Proof::has_entries(const std::string& reader, const wire::PartsRead& reply, Index place,
                         const wire::StoredBlock& part) const {
   if (!is_exact_ || (!reply.has_premises() && !disproofs_.doubts(part.index()))) return true;
-  const bool is_proved =
-      place < reply.contents_size() && reply.contents(int(place)) == matrix::content_of(decode(part));
-  is_proved ? disproofs_.note_proved(part.index()) : disproofs_.note_entries(reader, part.index());
-  return is_proved;
+  const Digest shown = place < reply.contents_size() ? reply.contents(int(place)) : Digest();
+  if (!shown.starts_with(matrix::content_of(decode(part))))
+    return disproofs_.note_entries(reader, part.index()), false;
+  disproofs_.note_proved(part.index());
+  // The tally is from the patches as they were sent, so what is stored is not to blame for another.
+  if (shown != content_to_show(part)) return disproofs_.note(reader, Other::entries), false;
+  return true;
 }
 
 }  // namespace farsolve::job

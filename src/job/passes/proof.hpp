@@ -9,7 +9,8 @@
 //
 //  - the *premises*: the order that places X and the results, the scales, and X itself;
 //  - in an exact product, the content of each part, taken from the very numbers that it multiplied. That is a
-//    raw part's SHA-256, or the Sum of a strip's tiles with their weights in that order.
+//    raw part's SHA-256, or the Sum of a strip's tiles with their weights in that order. With it comes the
+//    tally of the entries that patches have put there: see matrix/sources/tally.hpp.
 //
 // The contents are compared with the manifest's, and a coded matrix's must add up to its sender's Sum. So the
 // gate, which accepts x only after an exact product, rests on nothing that a worker has remembered.
@@ -23,6 +24,9 @@ wire::Premises premises_of(std::uint64_t order, const numeric::Scaling& scaling,
 
 // Throws Failure unless the contents of a coded matrix's strips add up to the Sum that its sender took.
 void check_against_sender(const pb::Coding& coding, std::span<const matrix::Part> strips);
+
+// What a sound reader shows of the part.
+Digest content_to_show(const wire::StoredBlock& part);
 
 // The asker's side of one product.
 class Proof {

@@ -42,10 +42,12 @@ pb::PatchListing read_listing(store::Store& store, const pb::StoredMatrix& matri
   return listing;
 }
 
-std::vector<pb::PatchListing> read_listings(store::Store& store, const pb::StoredMatrix& matrix) {
+std::vector<pb::PatchListing> read_listings(store::Store& store, const pb::StoredMatrix& matrix,
+                                            std::span<const PatchPlaces> places) {
   std::vector<pb::PatchListing> listings(matrix.patched().patches_size());
   for_each_index(std::ssize(listings), kListingsAtOnce, [&](Index i) {
-    listings[i] = read_listing(store, matrix, matrix.patched().patches(int(i)));
+    listings[i] = read_listing(store, matrix, matrix.patched().patches(int(i)),
+                               places.empty() ? std::vector<std::string>() : places[i].back());
   }).value();
   return listings;
 }
@@ -99,6 +101,20 @@ pb::PatchHolders locate_patches(store::Store& store, const pb::StoredMatrix& mat
     }
   }
   return located;
+}
+
+std::vector<PatchPlaces> places_of_patches(const pb::StoredMatrix& matrix, const pb::PatchHolders& located) {
+  std::vector<PatchPlaces> all;
+  int next = 0;
+  for (const pb::MatrixPatch& patch : matrix.patched().patches()) {
+    for (auto& holders : all.emplace_back(parts_of(patch, matrix.dtype()).count() + 1)) {
+      for (int k = 0; k < 2 && next < located.holders_size(); ++k) {
+        const Index worker = Index(located.holders(next++)) - 1;
+        if (is_below(worker, located.workers_size())) holders.push_back(located.workers(int(worker)));
+      }
+    }
+  }
+  return all;
 }
 
 std::vector<Surviving> find_surviving(std::span<const pb::PatchListing> listings) {

@@ -11,13 +11,18 @@ namespace farsolve::matrix {
 store::BlockId listing_block(const pb::StoredMatrix& matrix, const pb::MatrixPatch& patch);
 pb::PatchListing read_listing(store::Store& store, const pb::StoredMatrix& matrix,
                               const pb::MatrixPatch& patch, const std::vector<std::string>& holders = {});
+// The holders of each block of a patch, as far as they are known. Its listing comes last.
+using PatchPlaces = std::vector<std::vector<std::string>>;
 // Those of all its patches.
-std::vector<pb::PatchListing> read_listings(store::Store& store, const pb::StoredMatrix& matrix);
+std::vector<pb::PatchListing> read_listings(store::Store& store, const pb::StoredMatrix& matrix,
+                                            std::span<const PatchPlaces> places = {});
 
 // What can be read of each patch. All the small ones take one round of questions between them.
 std::vector<std::vector<store::Holding>> take_inventories(store::Store& store,
                                                           const pb::StoredMatrix& matrix);
 pb::PatchHolders locate_patches(store::Store& store, const pb::StoredMatrix& matrix);
+// What that has found, for each patch.
+std::vector<PatchPlaces> places_of_patches(const pb::StoredMatrix& matrix, const pb::PatchHolders& located);
 
 // Of a patch's rows and columns, counted in the order of its listing, those that no later patch names.
 struct Surviving {

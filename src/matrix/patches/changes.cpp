@@ -15,19 +15,16 @@ Changes::Changes(PatchReader& reader, const pb::StoredMatrix& matrix, Index n,
                  const pb::PatchHolders& holders, Index depth)
     : reader_(reader), n_(n), numbers_(numbers_per_entry(matrix.dtype())) {
   for (const Member& worker : reader.directory().workers()) {
-    const auto named = std::ranges::find(holders.workers(), worker.name);
-    if (named != holders.workers().end() && worker.live)
-      workers_[1 + (named - holders.workers().begin())] = worker;
+    if (worker.live && std::ranges::count(holders.workers(), worker.name) > 0) workers_[worker.name] = worker;
   }
   std::vector<const pb::MatrixPatch*> patches;
-  std::span left(holders.holders().data(), holders.holders_size());
-  for (const pb::MatrixPatch& patch : matrix.patched().patches()) {
+  std::vector<PatchPlaces> places = places_of_patches(matrix, holders);
+  for (auto next = places.begin(); const pb::MatrixPatch& patch : matrix.patched().patches()) {
     const PatchParts parts = parts_of(patch, matrix.dtype());
     validate(parts.n <= n, "a patch is within its matrix");
-    const auto own = left.first(std::min<std::size_t>(left.size(), 2 * (parts.count() + 1)));
-    left = left.subspan(own.size());
+    PatchPlaces& own = *next++;
     if (patch.depth() <= depth) continue;
-    layers_.push_back({parts, patch_bucket(matrix, patch.number()), {own.begin(), own.end()}});
+    layers_.push_back({parts, patch_bucket(matrix, patch.number()), std::move(own)});
     patches.push_back(&patch);
   }
   std::vector<pb::PatchListing> listings(layers_.size());
@@ -81,8 +78,8 @@ Index Changes::place_of(Index column) const {
 
 std::vector<Member> Changes::holders_of(const Layer& layer, Index block) const {
   std::vector<Member> holders;
-  for (Index k = 2 * block; k < std::min(2 * block + 2, std::ssize(layer.holders)); ++k) {
-    if (workers_.contains(layer.holders[k])) holders.push_back(workers_.at(layer.holders[k]));
+  for (const std::string& name : layer.holders[block]) {
+    if (workers_.contains(name)) holders.push_back(workers_.at(name));
   }
   return holders;
 }

@@ -37,7 +37,7 @@ class Changes {
   struct Layer {
     PatchParts parts;
     std::string bucket;
-    std::vector<std::uint32_t> holders;  // see pb::PatchHolders
+    PatchPlaces holders;
     std::vector<Digest> digests = {};
     std::vector<Index> own_cols = {};  // of its C, those that survive
     std::vector<Index> places = {};    // of those, in cols()
@@ -58,8 +58,8 @@ class Changes {
   void cross(std::span<const Index> rows, const ChangedEntries& entries) const;
 
   PatchReader& reader_;
-  const Index n_, numbers_;  // in an entry
-  std::map<std::uint32_t, Member> workers_;
+  const Index n_, numbers_;                // in an entry
+  std::map<std::string, Member> workers_;  // the live ones among the holders
   std::vector<Layer> layers_;
   std::vector<Index> rows_, cols_;
   std::vector<Index> within_;  // empty for all columns

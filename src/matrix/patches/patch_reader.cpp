@@ -27,6 +27,25 @@ Bytes reply_size(const pb::ReadPatchPart& request) {
 
 }  // namespace
 
+void ask_in_turn(std::span<const Member> holders, Seconds patience,
+                 const std::function<bool(const Address&)>& ask) {
+  bool has_succeeded = false;
+  Index waiting = 0;
+  Signal changed;
+  const auto is_settled = [&] { return has_succeeded || waiting == 0; };
+  Scope calls;
+  for (const Member& holder : holders) {
+    ++waiting;
+    calls.spawn([&, address = holder.address] {
+      if (ask(address)) has_succeeded = true;
+      --waiting;
+      changed.notify();
+    });
+    if (changed.wait_for(patience, is_settled) && has_succeeded) break;
+  }
+  changed.wait(is_settled);
+}
+
 PatchReader::PatchReader(Runtime& runtime, Rpc& rpc, store::Store& store, const Directory& directory)
     : rpc_(rpc),
       store_(store),
@@ -41,29 +60,15 @@ Buffer PatchReader::read(const pb::ReadPatchPart& request, std::vector<Member> h
   const Member& self = directory_.self();
   if (holders.empty() || std::ranges::count(holders, self.name, &Member::name) > 0) return read_here(request);
   std::ranges::stable_partition(holders, [&](const Member& holder) { return holder.site == self.site; });
-  if (const auto entries = ask(request, holders)) return *entries;
+  std::optional<Buffer> entries;
+  ask_in_turn(holders, kAskNextAfter, [&](const Address& holder) {
+    const auto reply = rpc_.call<pb::PatchEntries>(holder, request, kLongestWait);
+    if (reply && reply->payload.size() == reply_size(request)) entries = reply->payload;
+    return entries.has_value();
+  });
+  if (entries) return *entries;
   probe("patch.read_without_its_holders");
   return read_here(request);
-}
-
-std::optional<Buffer> PatchReader::ask(const pb::ReadPatchPart& request, const std::vector<Member>& holders) {
-  std::optional<Buffer> entries;
-  Index waiting = 0;
-  Signal changed;
-  const auto is_settled = [&] { return entries || waiting == 0; };
-  Scope calls;
-  for (const Member& holder : holders) {
-    ++waiting;
-    calls.spawn([&, address = holder.address] {
-      const auto reply = rpc_.call<pb::PatchEntries>(address, request, kLongestWait);
-      if (reply && reply->payload.size() == reply_size(request)) entries = reply->payload;
-      --waiting;
-      changed.notify();
-    });
-    if (changed.wait_for(kAskNextAfter, is_settled) && entries) break;
-  }
-  changed.wait(is_settled);
-  return entries;
 }
 
 Buffer PatchReader::read_here(const pb::ReadPatchPart& request) {

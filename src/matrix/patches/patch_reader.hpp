@@ -7,12 +7,18 @@
 
 namespace farsolve::matrix {
 
+// Returns once `ask` has succeeded with one of the holders, or has failed with all. The next is asked once
+// the others have failed, or after `patience`.
+void ask_in_turn(std::span<const Member> holders, Seconds patience,
+                 const std::function<bool(const Address&)>& ask);
+
 // A worker's end of the exchange that brings the entries of patches to the rows that they change. A part of a
 // patch is read once by its holder, and each worker is sent only its own share of it.
 class PatchReader {
  public:
   PatchReader(Runtime& runtime, Rpc& rpc, store::Store& store, const Directory& directory);
 
+  Rpc& rpc() const { return rpc_; }
   store::Store& store() const { return store_; }
   const Directory& directory() const { return directory_; }
   // From the nearest of the holders that answers, or else through the store. Waits in a fiber, and throws
@@ -29,7 +35,6 @@ class PatchReader {
 
   Buffer load(const store::BlockId& id);
   Buffer read_here(const pb::ReadPatchPart& request);
-  std::optional<Buffer> ask(const pb::ReadPatchPart& request, const std::vector<Member>& holders);
   void forget_idle();
 
   Rpc& rpc_;

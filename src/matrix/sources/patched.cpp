@@ -1,9 +1,12 @@
 #include "matrix/sources/patched.hpp"
 
+#include <numeric>
+
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "matrix/patches/changes.hpp"
 #include "matrix/sources/changed_lines.hpp"
+#include "matrix/sources/tally.hpp"
 
 namespace farsolve::matrix {
 namespace {
@@ -58,8 +61,11 @@ class PatchedSource final : public Source {
     if (!overlays_.contains(part.index)) expect({&part, 1});
     const codec::Cut& cut = *root_->cut();
     const Index stored = stored_rows(part) > 0 ? cut.n() : 0;
-    if (const auto kept = overlays_.find(part.index); kept != overlays_.end())
-      return show_window(part, *changes_, kept->second, {scan, stored, shape_.n}, visit);
+    Tally tally = 0;
+    if (const auto kept = overlays_.find(part.index); kept != overlays_.end()) {
+      tally = show_window(part, *changes_, kept->second, {scan, stored, shape_.n}, visit);
+      return testify(part, {&tally, 1});
+    }
     // Neighbours are patched together, so a patch may have gigabytes of one strip.
     probe("patch.read_strip_in_windows");
     const Index most_cols = ceil_div(shape_.n, ceil_div(size_of_overlay(part.index), window_size_));
@@ -69,7 +75,7 @@ class PatchedSource final : public Source {
       std::optional<Changes> some;
       offload(Lane::io,
               [&] { std::ranges::sort(columns), some.emplace(changes_->within(std::move(columns))); });
-      show_window(part, *some, fetch(*some, {&part.index, 1}).at(part.index), window, visit);
+      tally += show_window(part, *some, fetch(*some, {&part.index, 1}).at(part.index), window, visit);
     };
     Window window{scan};
     for (Index band = 0; stored > 0 && band < cut.bands(); band = window.of_root.end_band) {
@@ -83,6 +89,7 @@ class PatchedSource final : public Source {
       window.end_col = std::min(shape_.n, window.first_col + most_cols);
       show(window.first_col, window.end_col, window);
     }
+    testify(part, {&tally, 1});
   }
 
   // The root's without the lines that have changed, and then those.
@@ -104,10 +111,13 @@ class PatchedSource final : public Source {
     const Overlay overlay = overlay_of(part);
     if (overlay.is_empty()) return root_->read(part);
     const Buffer rows = Buffer::allocate(shape_.rows_in(part.index) * shape_.row_size());
+    std::vector<Tally> tallies(shape_.rows_in(part.index));
     for_each_row(part, kRowsAtOnce, [&](Index row, const std::byte* stored) {
-      compose(overlay, row, stored, rows.data() + row * shape_.row_size());
+      std::byte* const entries = rows.data() + row * shape_.row_size();
+      compose(overlay, row, stored, entries);
+      if (part.shown) tallies[row] = tally_of_row(shape_.start(part.index) + row, entries);
     });
-    return rows;
+    return testify(part, tallies), rows;
   }
 
   void scan(const Part& part, Bytes stride, const Scanner& scanner) const override {
@@ -116,12 +126,16 @@ class PatchedSource final : public Source {
     const Bytes size = shape_.row_size();
     const Index rows = shape_.rows_in(part.index), height = std::clamp<Index>(stride / size, 1, rows);
     const Buffer stretch = Buffer::allocate(height * size);
+    std::vector<Tally> tallies(rows);
     for_each_row(part, height, [&](Index row, const std::byte* stored) {
       const Index place = row % height;
       compose(overlay, row, stored, stretch.data() + place * size);
+      if (part.shown)
+        tallies[row] = tally_of_row(shape_.start(part.index) + row, stretch.data() + place * size);
       if (place == height - 1 || row == rows - 1)
         scanner((row - place) * size, stretch.slice(0, (place + 1) * size));
     });
+    testify(part, tallies);
   }
 
   void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const override {
@@ -244,11 +258,49 @@ class PatchedSource final : public Source {
     }
   }
 
-  void show_window(const Part& part, const Changes& changes, const Overlay& overlay, const Window& window,
-                   const TileVisitor& visit) const {
+  // Once the root has shown its content.
+  static void testify(const Part& part, std::span<const Tally> tallies) {
+    if (part.shown) *part.shown = with_tally(*part.shown, std::reduce(tallies.begin(), tallies.end()));
+  }
+
+  // These two go by the lines that the patches name, and not by the overlay from which the entries came.
+  Tally tally_of_row(Index row, const std::byte* bytes) const {
+    const auto* const entries = reinterpret_cast<const double*>(bytes);
+    const Index numbers = numbers_per_entry(shape_.dtype);
+    const bool is_named = std::ranges::binary_search(changes_->rows(), row);
+    Tally tally = 0;
+    for (Index k = 0; k < (is_named ? shape_.n : std::ssize(changes_->cols())); ++k) {
+      const Index col = is_named ? k : changes_->cols()[k];
+      tally += tally_of(row, col, entries + col * numbers, numbers);
+    }
+    return tally;
+  }
+
+  Tally tally_of_tile(const Tile& tile) const {
+    const Index numbers = numbers_per_entry(shape_.dtype);
+    const std::vector<Index> cols = shape_.cols.members(tile.first_col, tile.first_col + tile.cols);
+    std::vector<Index> all(tile.cols), named;
+    std::iota(all.begin(), all.end(), 0);
+    std::ranges::copy_if(all, std::back_inserter(named),
+                         [&](Index j) { return std::ranges::binary_search(changes_->cols(), cols[j]); });
+    Tally tally = 0;
+    for (Index i = 0; i < tile.rows; ++i) {
+      const Index row = shape_.rows.member(tile.first_row + i);
+      for (const Index j : std::ranges::binary_search(changes_->rows(), row) ? all : named)
+        tally += tally_of(row, cols[j], &tile.numbers[(i * tile.cols + j) * numbers], numbers);
+    }
+    return tally;
+  }
+
+  // Returns the tally of its tiles, if the part is to be shown.
+  Tally show_window(const Part& part, const Changes& changes, const Overlay& overlay, const Window& window,
+                    const TileVisitor& visit) const {
     std::vector<double> numbers;
-    const auto show = [&](const Tile& tile) {
-      visit(overlay.is_empty() ? tile : compose(changes, overlay, tile, numbers));
+    Tally tally = 0;
+    const auto show = [&](const Tile& stored) {
+      const Tile tile = overlay.is_empty() ? stored : compose(changes, overlay, stored, numbers);
+      if (part.shown) tally += tally_of_tile(tile);
+      visit(tile);
     };
     if (stored_rows(part) > 0) root_->for_each_tile(part, show, window.of_root);
     const Index rows = std::min(window.of_root.most_rows, shape_.rows_in(part.index));
@@ -258,6 +310,7 @@ class PatchedSource final : public Source {
       });
       if (window.of_root.between) window.of_root.between();
     }
+    return tally;
   }
 
   // A tile without numbers is one that the root lacks.

@@ -49,11 +49,12 @@ HttpReply Api::save_users(const HttpRequest&) {
 HttpReply Api::save_jobs(const HttpRequest& request) {
   const bool with_pinned = parameter(request, "pinned") == "true";
   if (request.query.contains("id"))
-    return reply_with_message(
-        save_job(worker_.table(), worker_.records(), parameter(request, "id"), with_pinned));
+    return reply_with_message(with_proofs(worker_.store(), save_job(worker_.table(), worker_.records(),
+                                                                    parameter(request, "id"), with_pinned)));
   const auto permit = cluster_scans_.acquire(request.caller.name);
-  return reply_with_message(
-      save_jobs_after(worker_.table(), worker_.records(), parameter(request, "after"), with_pinned));
+  return reply_with_message(with_proofs(
+      worker_.store(),
+      save_jobs_after(worker_.table(), worker_.records(), parameter(request, "after"), with_pinned)));
 }
 
 HttpReply Api::save_matrix_blocks(const HttpRequest& request) {

@@ -6,6 +6,7 @@
 #include "matrix/manifest/manifest.hpp"
 #include "matrix/patches/chain.hpp"
 #include "node/jobs/import.hpp"
+#include "node/saving/slab_proof.hpp"
 #include "store/coding/block_name.hpp"
 
 namespace farsolve::node {
@@ -148,6 +149,25 @@ pb::SavedJobs save_job(control::JobTable& table, Records& records, const std::st
   std::vector<pb::Job> jobs{table.get(id).value()};
   std::erase_if(jobs, std::not_fn(is_promised));
   return saved(jobs, table, records, with_pinned, moment);
+}
+
+// A matrix that the backup lacks can be sent again, by the job that brought it.
+pb::SavedJobs with_proofs(store::Store& store, pb::SavedJobs page) {
+  std::vector<pb::SavedJob*> jobs;
+  std::vector<std::string> buckets;
+  for (pb::SavedJob& saved : *page.mutable_jobs()) {
+    const pb::Job& job = saved.job();
+    if (job.matrix().has_coding() && job.state() != pb::DELETED &&
+        (job.matrix_of().empty() || saved.with_matrix()))
+      jobs.push_back(&saved), buckets.push_back(proof_bucket(job.matrix()));
+  }
+  if (jobs.empty()) return page;
+  const auto inventories = store.quorum_inventories(buckets, {}).value();
+  for (std::size_t i = 0; i < jobs.size(); ++i) {
+    for (const store::Holding& holding : inventories[i])
+      *jobs[i]->add_proof() = *jobs[i]->add_blocks() = saved_block(holding.id);
+  }
+  return page;
 }
 
 pb::SavedBlocks save_matrix(store::Store& store, const pb::Job& job) {

@@ -37,4 +37,7 @@ pb::SavedJobs save_job(control::JobTable& table, Records& records, const std::st
 // Fails with not_found if some are gone.
 pb::SavedBlocks save_matrix(store::Store& store, const pb::Job& job);
 
+// Adds to the jobs the proofs of their coded matrices: see node/saving/slab_proof.hpp.
+pb::SavedJobs with_proofs(store::Store& store, pb::SavedJobs page);
+
 }  // namespace farsolve::node

@@ -11,6 +11,7 @@
 #include "node/backup/coming_back.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/import.hpp"
+#include "node/saving/slab_proof.hpp"
 #include "node/saving/stored_input.hpp"
 #include "store/coding/block_name.hpp"
 
@@ -41,6 +42,11 @@ void check_saved_job(const pb::SavedJob& saved, const Directory& directory) {
     throw Failure(
         error(Code::invalid, "a backup has only jobs that have ended, or that it has the input of"));
   for (const pb::Blob& blob : blobs_of(job)) check_bucket(blob.bucket());
+  for (const pb::SavedBlock& block : saved.proof()) {
+    check_saved_block({block.bucket(), block.index(), block.name()});
+    if (block.bucket() != proof_bucket(job.matrix()))
+      throw Failure(error(Code::invalid, "a job in a backup has only its own matrix's proof"));
+  }
   if (!saved.with_matrix()) return;
   check_shape(shape_of(job)).value();
   for (const std::string& bucket : buckets_of(job.matrix())) check_bucket(bucket);
@@ -117,6 +123,12 @@ class JobRestore : RestoreServices {
     Stock stock;
     for (const pb::Blob& blob : blobs) stock.take(store, blob);
     if (with_matrix) stock.take_matrix(store, job);
+    std::vector<store::BlockId> proof;
+    for (const pb::SavedBlock& block : saved_.proof()) {
+      if (job.state() != pb::DELETED && job.matrix().bucket() == job_.matrix().bucket())
+        proof.push_back({block.bucket(), block.index(), block.name()});
+    }
+    if (!proof.empty()) stock.take(proof, store.inventory(proof[0].bucket).value());
     for (const store::BlockId& block : stock.missing) {
       Restored::Wanted& wanted = *reply.add_wanted();
       wanted.set_into_bucket(block.bucket);
@@ -127,6 +139,7 @@ class JobRestore : RestoreServices {
         .for_whole_cluster([&] {
           for (const pb::Blob& blob : blobs)
             store.protect_blocks(blob.bucket(), blocks_of(blob), store::Redundancy::full).value();
+          if (!proof.empty()) store.protect_blocks(proof[0].bucket, proof, store::Redundancy::full).value();
         })
         .value();
     if (with_matrix) secure_matrix_of(store, directory, job).value();

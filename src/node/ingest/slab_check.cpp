@@ -7,6 +7,7 @@
 #include "matrix/manifest/cuts.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 #include "node/jobs/shape.hpp"
+#include "node/saving/false_parts.hpp"
 #include "numeric/last_digits.hpp"
 
 namespace farsolve::node {
@@ -95,8 +96,12 @@ pb::SlabDigests SlabCheck::answer(const pb::AskSlabDigests& request) {
   for (int k = 0; k < request.slabs_size(); ++k) reply.add_digests();
   for_each_index(request.slabs_size(), kSlabsAtOnce, [&](Index k) {
     const pb::AskSlabDigests::Slab& slab = request.slabs(int(k));
-    reply.set_digests(int(k), entries_of(cut, {request.bucket(), slab.index(), slab.name()},
-                                         {slab.holders().begin(), slab.holders().end()}));
+    const store::BlockId block{request.bucket(), slab.index(), slab.name()};
+    const std::vector<std::string> holders(slab.holders().begin(), slab.holders().end());
+    const auto entries = capture([&] { return entries_of(cut, block, holders); });
+    if (!entries && entries.error().code == Code::invalid && request.sets_false_ones_aside())
+      return set_aside(store_, block, holders);
+    reply.set_digests(int(k), entries.value());
   }).value();
   return reply;
 }

@@ -13,6 +13,7 @@
 #include "core/validation.hpp"
 #include "farsolve/control.pb.h"
 #include "farsolve/node.pb.h"
+#include "matrix/manifest/proof_bucket.hpp"
 #include "node/jobs/ended_shares.hpp"
 
 namespace farsolve::node {
@@ -215,6 +216,8 @@ Status Records::write(const pb::Job& job) {
   // Nobody need wait for the note: without it, the record is only written once more.
   std::vector<std::string> buckets = control::input_buckets(job);
   buckets.insert(buckets.end(), {bucket_name("result", job.id()), job.matrix().bucket()});
+  if (state == pb::DELETED && control::upload_of(job.matrix()) != 0)
+    buckets.push_back(matrix::proof_bucket(job.matrix()));
   // Any other job leaves its matrix as a cache, and a long chain has many buckets.
   if (state == pb::DELETED || job.options().has_keep_s()) {
     for (const std::uint64_t patch : control::patches_of(job))

@@ -38,7 +38,11 @@ Result<pb::SlabDigests> ask_holders(Rpc& rpc, const Directory& directory, const 
   Signal changed;
   const auto ask = [&](Index k) {
     const auto is_its_turn = [&] { return failed >= k; };
-    k < holders ? void(changed.wait_for(k * kPatienceWithHome, is_its_turn)) : changed.wait(is_its_turn);
+    // One that sets slabs aside would take them from under another.
+    k < holders && !request.sets_false_ones_aside()
+        ? void(changed.wait_for(k * kPatienceWithHome, is_its_turn))
+        : changed.wait(is_its_turn);
+    if (outcome) return;
     const auto reply = call_while_live<pb::SlabDigests>(rpc, directory, asked[k], request, kTimeToDecode);
     const bool is_final = reply || k == holders || (is_large && is_not_served(reply.error()));
     if (is_final && !outcome) outcome = reply ? Result(reply->message) : reply.error();
@@ -47,6 +51,7 @@ Result<pb::SlabDigests> ask_holders(Rpc& rpc, const Directory& directory, const 
   race({[&] { for_each_index(std::ssize(asked), std::ssize(asked), ask).value(); },
         [&] { changed.wait([&] { return outcome.has_value(); }); }})
       .value();
+  validate(!*outcome || outcome->value().digests_size() == request.slabs_size(), "each slab has a digest");
   return outcome.value();
 }
 
@@ -89,7 +94,6 @@ std::optional<std::vector<Digest>> gather(Rpc& rpc, const Directory& directory,
   std::vector<Digest> digests(slabs);
   const Status asked = for_each_index(std::ssize(requests), std::ssize(directory.workers()), [&](Index i) {
     const pb::SlabDigests reply = ask_holders(rpc, directory, requests[i]).value();
-    validate(reply.digests_size() == requests[i].slabs_size(), "each slab has a digest");
     for (int k = 0; k < reply.digests_size(); ++k) {
       const Index slab = requests[i].slabs(k).index();
       validate(reply.digests(k).size() == store::kDigestSize, "a slab's digest is a SHA-256");
@@ -103,13 +107,6 @@ std::optional<std::vector<Digest>> gather(Rpc& rpc, const Directory& directory,
 }
 
 }  // namespace
-
-// Every release keeps a bucket of this kind until its job is deleted.
-std::string proof_bucket(const pb::StoredMatrix& matrix) {
-  const auto name = parse_bucket_name(matrix.bucket());
-  validate(name && name->upload != 0, "a coded matrix lies in an upload");
-  return bucket_name("result", name->job_id, name->upload);
-}
 
 void store_proof(Rpc& rpc, const Directory& directory, store::Store& store, const pb::StoredMatrix& matrix,
                  Index n) {
@@ -139,6 +136,28 @@ void store_proof(Rpc& rpc, const Directory& directory, store::Store& store, cons
   store.for_whole_cluster(put_both).value();
   probe("node.proof_stored");
   shed_spare_forms(store, holdings, n * n * entry_bytes(matrix.dtype()));
+}
+
+bool has_proof(store::Store& store, const pb::StoredMatrix& matrix) {
+  const std::string bucket = proof_bucket(matrix);
+  const auto is_listing = [](const store::Holding& holding) { return holding.id.index == kListingIndex; };
+  return store.has_piece_of(bucket, kListingIndex) ||
+         std::ranges::any_of(store.quorum_inventory(bucket, {}).value(), is_listing);
+}
+
+std::vector<store::BlockId> sift_slabs(Rpc& rpc, const Directory& directory, store::Store& store,
+                                       const pb::StoredMatrix& matrix, Index n) {
+  auto requests = requests_for(matrix, n, matrix::Manifest::read(store, matrix, n),
+                               store.inventory(matrix.bucket()).value());
+  std::vector<store::BlockId> found;
+  for_each_index(std::ssize(requests), std::ssize(directory.workers()), [&](Index i) {
+    requests[i].set_sets_false_ones_aside(true);
+    const pb::SlabDigests reply = ask_holders(rpc, directory, requests[i]).value();
+    for (int k = 0; const pb::AskSlabDigests::Slab& slab : requests[i].slabs()) {
+      if (reply.digests(k++).empty()) found.push_back({matrix.bucket(), slab.index(), slab.name()});
+    }
+  }).value();
+  return found;
 }
 
 KnownProofs::Known KnownProofs::read(const pb::StoredMatrix& matrix) {

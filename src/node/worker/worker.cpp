@@ -12,12 +12,15 @@
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/paused_jobs.hpp"
 #include "job/held/held_solves.hpp"
+#include "matrix/sources/tally.hpp"
 #include "net/paths/speed_watch.hpp"
 #include "node/jobs/import_leftovers.hpp"
 #include "node/jobs/lost_records.hpp"
 #include "node/jobs/matrix_keeper.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/jobs/upload_expiry.hpp"
+#include "node/saving/false_parts.hpp"
+#include "node/saving/late_proofs.hpp"
 #include "node/worker/drain_mark.hpp"
 #include "node/worker/planned_stop.hpp"
 #include "scheduler/schedule.hpp"
@@ -172,6 +175,11 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   scope_.spawn([this] { review_pauses_while_coordinator(); });
   scope_.spawn([this] { count_newcomers_while_coordinator(); });
   scope_.spawn([this] { keep_matrices(members_, table_, store_, config_.settings); });
+  scope_.spawn([this] {
+    const Rpc::Registration sifting = serve_sifting(seams_.rpc, members_, store_),
+                            tallies = matrix::serve_tallies(patch_reader_);
+    keep_proofs(seams_.rpc, members_, table_, store_);
+  });
   scope_.spawn([this] { keep_pins_through_outages(members_, table_, records_); });
 }
 

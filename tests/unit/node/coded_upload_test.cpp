@@ -6,6 +6,8 @@
 
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
+#include "node/backup/contents.hpp"
+#include "node/backup/restore.hpp"
 #include "node/jobs/record_format.hpp"
 #include "store/space/sizes.hpp"
 #include "tests/simulation/coded_matrix.hpp"
@@ -401,9 +403,37 @@ class SlabsSentAgain : public CodedUpload {
     return cluster.at("a1", [](Worker& w) { return w.table().get("job"); }).value();
   }
 
+  void solve() { send(system, coded), commit(system, coded).value(), cluster.result("a1", "job").value(); }
+  void solve_and_lose_all() { solve(), lose_all(); }
+
+  std::vector<store::Holding> proof() {
+    const auto look = [bucket = proof_bucket(job().matrix())](Worker& w) {
+      return w.store().inventory(bucket);
+    };
+    return cluster.at("a1", look).value();
+  }
+
+  // An earlier release made none.
+  void lose_proof() {
+    const auto lose = [all = proof()](Worker& w) {
+      for (const store::Holding& block : all) w.store().erase(block.id);
+      return Status();
+    };
+    cluster.at("a1", lose).value();
+    ASSERT_TRUE(world::eventually([&] { return proof().empty(); }));
+  }
+
+  void expect_only_its_own_entries_to_be_taken() {
+    const auto cut = cluster.at("c2", [&](Worker& w) { return w.uploads().cut_of("job", ""); });
+    EXPECT_TRUE(cut && cut->view() == coded.cut_bytes().view());
+    put_cut(system, coded.cut_bytes()).value();
+    const Status taken = put_first(forgery);
+    EXPECT_TRUE(!taken && taken.error().code == Code::conflict);
+    EXPECT_TRUE(put_first(coded, 1));
+  }
+
   // As when the cache is evicted, and its owner pins it again.
-  void solve_and_lose_all() {
-    send(system, coded), commit(system, coded).value(), cluster.result("a1", "job").value();
+  void lose_all() {
     std::vector<store::Holding> all = blocks();
     const auto lose = [&](Worker& w) {
       const pb::Blob manifest = w.table().get("job")->matrix().manifest();
@@ -430,25 +460,76 @@ TEST_F(SlabsSentAgain, MayHaveAnotherCodingButNoOtherEntriesAndFindTheirCutKept)
   ASSERT_EQ(forgery.parts(), coded.parts());
   cluster.run([&] {
     solve_and_lose_all();
-    const auto cut = cluster.at("c2", [&](Worker& w) { return w.uploads().cut_of("job", ""); });
-    EXPECT_TRUE(cut && cut->view() == coded.cut_bytes().view());
-    put_cut(system, coded.cut_bytes()).value();
-    const Status taken = put_first(forgery);
-    EXPECT_TRUE(!taken && taken.error().code == Code::conflict);
-    EXPECT_TRUE(put_first(coded, 1));
+    expect_only_its_own_entries_to_be_taken();
   });
 }
 
-// A known issue: as of a matrix that came from a backup.
-TEST_F(SlabsSentAgain, CanBeForgedIfTheMatrixHasNoProof) {
+TEST_F(SlabsSentAgain, AreHeldToAProofThatWasMadeWhileTheMatrixWasStillStored) {
+  cluster.run([&] {
+    solve(), lose_proof();
+    ASSERT_TRUE(world::eventually([&] { return proof().size() == 2; }, Seconds(700)));
+    lose_all();
+    expect_only_its_own_entries_to_be_taken();
+  });
+}
+
+TEST_F(SlabsSentAgain, AreHeldToTheProofInABackupThatLacksTheMatrix) {
+  cluster.run([&] {
+    solve();
+    pb::SavedJob saved;
+    std::map<Digest, Buffer> folder;
+    const auto back_up = [&](Worker& w) {
+      saved = with_proofs(w.store(), save_job(w.table(), w.records(), "job", false)).jobs(0);
+      for (const pb::SavedBlock& block : saved.blocks())
+        folder[block.name()] = w.store().get({block.bucket(), block.index(), block.name()}).value();
+      return Status();
+    };
+    cluster.at("a1", back_up).value();
+    ASSERT_FALSE(saved.with_matrix());
+    lose_all(), lose_proof();
+    const auto restore = [&](Worker& w) {
+      const RestoreServices services{w.table(), w.store(), w.members(), w.records()};
+      for (const auto reply = restore_job(services, saved, false); const auto& wanted : reply.wanted()) {
+        const pb::SavedBlock& block = wanted.block();
+        restore_block(services, {wanted.into_bucket(), block.index(), block.name()}, folder.at(block.name()));
+      }
+      return Result(restore_job(services, saved, false).outcome());
+    };
+    EXPECT_EQ(cluster.at("a1", restore).value(), pb::RestoredJob::KNOWN);
+    expect_only_its_own_entries_to_be_taken();
+  });
+}
+
+TEST_F(SlabsSentAgain, KeepTheirProofForAsLongAsALoadCaseOfADeletedJobKeepsThem) {
+  cluster.run([&] {
+    solve();
+    System load("case", kOrder, 3);
+    load.submission.matrix_parts.reset(), load.submission.matrix_of = "job";
+    const auto send_b = [&](Worker& w) {
+      w.uploads().create("case", {kOrder}, "job", {}, {}, {}).value();
+      return w.uploads().put_rhs_part(load.rhs);
+    };
+    cluster.at("a1", send_b).value(), cluster.commit("a1", load).value(),
+        cluster.result("a1", "case").value();
+    const auto look = [bucket = proof_bucket(job().matrix())](Worker& w) {
+      return w.store().inventory(bucket, store::Redundancy::full, store::Pin::no);
+    };
+    const auto remove = [&](const std::string& id) {
+      cluster.at("a1", [&](Worker& w) { return w.jobs().erase(id); }).value();
+    };
+    remove("job"), sleep_for(Seconds(300));
+    EXPECT_EQ(cluster.at("a1", look)->size(), 2);
+    remove("case");
+    EXPECT_TRUE(world::eventually([&] { return cluster.at("a1", look)->empty(); }, Seconds(300)));
+  });
+}
+
+// A known issue: it was evicted before the upgrade, and nothing that is left of it can tell.
+TEST_F(SlabsSentAgain, CanBeForgedIfTheMatrixWasGoneBeforeItHadAProof) {
   bool is_refused = false;
   cluster.run([&] {
     solve_and_lose_all();
-    const std::string bucket = proof_bucket(job().matrix());
-    const auto lose = [&](Worker& w) {
-      return w.store().erase(w.store().inventory(bucket)->at(0).id), Status();
-    };
-    cluster.at("a1", lose).value(), sleep_for(Seconds(2));
+    lose_proof();
     put_cut(system, coded.cut_bytes()).value();
     EXPECT_TRUE(put_slab(system, coded.cut_sha256(), 1, coded.slab(1), coded.sum(1)));
     is_refused = !put_first(forgery);

@@ -42,6 +42,24 @@ std::uint64_t checksum_of(const numeric::Scaling& scaling, std::uint64_t seed = 
   return seed;
 }
 
+// A zero line or a zero pivot shows before any product. Unless it only leads to another attempt, it is not
+// believed without one.
+bool rests_on_unproved_entries(const AttemptFailure& failure, const pb::Job& job) {
+  const pb::Attempt& attempt = *job.attempts().rbegin();
+  const bool may_be_last = failure.final || (attempt.method() == pb::DENSE &&
+                                             attempt.precision() == pb::FP64 && !attempt.reused_factors());
+  return may_be_last && attempt.passes() == 0 && !job.matrix().has_computed();
+}
+
+// The adjoint product brings its own scales, and the readers may have none yet. Throws Failure.
+void prove_entries(DistributedMatrix& matrix) {
+  const std::vector<int> zeros(matrix.shape().n);
+  with_entry(matrix.shape().dtype, [&]<class E>(E) {
+    matrix.multiply_adjoint<E>({zeros, zeros}, numeric::Matrix<E>::zeros(matrix.shape().n, 1),
+                               numeric::Summation::working);
+  });
+}
+
 }  // namespace
 
 void Carried::read_owner(const Services& services, const pb::Job& job) {
@@ -80,7 +98,12 @@ EpochRun::~EpochRun() { worker_group_.end_epoch(keep_tiles_, solved_, gives_way_
 EpochRun::Ending EpochRun::run() {
   std::optional<Ending> ending;
   const auto do_work = [&] {
-    const Status status = capture([&] { ending = work(); });
+    const Status status = capture([&] {
+      ending = work();
+      const auto* const failure = std::get_if<AttemptFailure>(&*ending);
+      if (failure && !matrix_.parts().empty() && rests_on_unproved_entries(*failure, job_journal_.job()))
+        prove_entries(matrix_);
+    });
     if (!status) sleep_for(kTimeToBlame);
     status.value();
   };

@@ -2,6 +2,7 @@
 // product may come of it, and the job must end rightly wherever A can be had. See job/passes/proof.hpp.
 #include "core/probe.hpp"
 #include "farsolve/helpers.pb.h"
+#include "farsolve/patch.pb.h"
 #include "job/held/held_solves.hpp"
 #include "job/worker/low_rank/factors.hpp"
 #include "matrix/manifest/cuts.hpp"
@@ -81,13 +82,15 @@ class Proofs : public testing::Test {
     return of.slice(parts.first_row(index) * parts.row_size(), parts.size(index));
   }
 
-  // Job "job" sends the matrix, and the others name it. Returns b.
-  Buffer submit(const std::string& id, Index count = 1, std::optional<Index> patched_row = {}) {
-    const Buffer b = random_columns(count);
+  // Job "job" sends the matrix, and the others name it. Returns b, which is the same for a repetition.
+  Buffer submit(const std::string& id, Index count = 1, const PatchIndices& patch = {}) {
+    const Buffer b = loads.emplace(id, random_columns(count)).first->second;
     Submission submission{
         .job_id = id, .shape = {kOrder, count}, .options = options, .rhs_parts = {sha256(b.view())}};
     if (id != "job") submission.matrix_of = "job";
-    if (patched_row) submission.patch.rows = {*patched_row}, submission.shape.patch_rows = 1;
+    submission.patch = patch;
+    submission.shape.patch_rows = std::ssize(patch.rows),
+    submission.shape.patch_cols = std::ssize(patch.cols);
     on("a1", [&](Worker& worker) {
       Uploads& uploads = worker.uploads();
       const auto part = [&](Index index, const Buffer& bytes) {
@@ -95,10 +98,11 @@ class Proofs : public testing::Test {
       };
       uploads.create(id, submission.shape, submission.matrix_of, {}, {}, {}).value();
       uploads.put_rhs_part(part(0, b)).value();
-      if (patched_row) {
-        const Buffer row = a.slice(*patched_row * kOrder * kNumberBytes, kOrder * kNumberBytes);
-        for (double& entry : row.as<double>()) entry *= -3;
-        uploads.put_patch_part(part(0, row)).value(), submission.patch_parts = {sha256(row.view())};
+      if (submission.shape.has_patch()) {
+        for (const Buffer& bytes : change_lines(patch)) {
+          uploads.put_patch_part(part(std::ssize(submission.patch_parts), bytes)).value();
+          submission.patch_parts.push_back(sha256(bytes.view()));
+        }
       } else if (id == "job" && coded) {
         uploads.put_cut({id, {kOrder}}, coded->cut_sha256(), coded->cut_bytes()).value();
         for (Index i = 0; i < coded->cut().slabs(); ++i)
@@ -116,6 +120,24 @@ class Proofs : public testing::Test {
     if (id == "job") before_commit();
     on("a1", [&](Worker& worker) { worker.uploads().commit(submission).value(); });
     return b;
+  }
+
+  // Of A. Returns R and then C, each of which is one part.
+  std::vector<Buffer> change_lines(const PatchIndices& patch) const {
+    const auto entry = [this](Index i, Index j) -> double& { return a.as<double>()[i * kOrder + j]; };
+    std::vector<double> r, c;
+    for (const Index i : patch.rows) {
+      for (Index j = 0; j < kOrder; ++j) r.push_back(entry(i, j) *= -3);
+    }
+    for (Index i = 0; i < kOrder; ++i) {
+      for (const Index j : patch.cols) c.push_back(entry(i, j) *= 1.5);
+    }
+    std::vector<Buffer> parts;
+    for (const std::vector<double>& side : {r, c}) {
+      if (!side.empty())
+        parts.push_back(Buffer::copy_of({reinterpret_cast<const char*>(side.data()), 8 * side.size()}));
+    }
+    return parts;
   }
 
   Part at_home(Part part) const {
@@ -201,6 +223,7 @@ class Proofs : public testing::Test {
   std::optional<CodedMatrix> coded;
   pb::JobOptions options;
   std::string bucket;
+  std::map<std::string, Buffer> loads;  // by job
   std::function<void()> before_commit = [] {};
   std::map<std::string, Worker*> workers;
   std::mt19937_64 random{1};
@@ -304,7 +327,7 @@ TEST_P(WrongReader, IsFoundOutAndTheAnswerIsRight) {
     mislead(mistake);
     options.set_transpose(use == Use::transposed_product);
     if (use == Use::load_case || use == Use::patch) {
-      expect_solved("case", submit("case", 1, use == Use::patch ? std::optional(17) : std::nullopt));
+      expect_solved("case", submit("case", 1, use == Use::patch ? PatchIndices{{17}, {}} : PatchIndices()));
     } else {
       const Result<double> error = ask_host(job, use != Use::held_solve);
       ASSERT_TRUE(error) << error.error().message;
@@ -345,34 +368,161 @@ std::string name_of(const testing::TestParamInfo<Case>& info) {
 
 INSTANTIATE_TEST_SUITE_P(Proofs, WrongReader, testing::ValuesIn(all_cases()), name_of);
 
-// As an earlier release could store it: each slab has its own Sum, but only by another cut.
-class Mixture : public Proofs, public testing::WithParamInterface<std::tuple<pb::Method, bool, double>> {};
+// The root's entries are right, and a patch's are not. Either one reader takes another patch of the same
+// lines for it, or every holder sends entries of the wrong rows.
+class WrongPatch
+    : public Proofs,
+      public testing::WithParamInterface<std::tuple<bool /*by holders*/, Use, pb::Method, bool>> {
+ protected:
+  void mislead(bool by_holders, const pb::MatrixPatch& other) {
+    filter([=, this](const Address& from, const Address& to, Packet& packet) {
+      if (by_holders) {
+        return rewrite<pb::ReadPatchPart>(packet, [](pb::ReadPatchPart& request) {
+          for (int k = 0; k < request.rows_size(); ++k) request.set_rows(k, k);
+        });
+      }
+      const auto change_plan = [&](auto& plan) {
+        if (victim.empty() && to != from && !plan.parts().empty()) victim = to;
+        pb::StoredMatrix& matrix = *plan.mutable_source()->mutable_matrix();
+        if (to == victim && matrix.has_patched()) *matrix.mutable_patched()->mutable_patches(0) = other;
+      };
+      rewrite<wire::Prepare>(packet, change_plan), rewrite<wire::PrepareLowRank>(packet, change_plan);
+    });
+  }
 
-TEST_P(Mixture, OfTwoCutsGivesNoAnswerAndIsNamed) {
-  code();
-  const auto [method, transposed, resident_share] = GetParam();
-  options.set_method(method), cluster.settings.resident_share = resident_share;
-  cluster.run([&, transposed = transposed] {
-    const pb::Job job = expect_solved("job", submit("job"));
+  Address victim;
+};
+
+TEST_P(WrongPatch, IsFoundOutAndTheAnswerIsRight) {
+  const auto [by_holders, use, method, is_coded] = GetParam();
+  if (is_coded) code();
+  options.set_method(method);
+  PatchIndices lines{{17, 3, 400}, {}};
+  for (Index j = 0; j < kOrder; j += 3) lines.cols.push_back(j);
+  ASSERT_GT(std::ssize(lines.cols) * kOrder * kNumberBytes, store::kSmallBlock);
+  cluster.run([&, by_holders = by_holders, use = use] {
+    expect_solved("job", submit("job"));
+    const pb::MatrixPatch other =
+        expect_solved("other", submit("other", 1, lines)).matrix().patched().patches(0);
+    ASSERT_EQ(disproofs(), 0);
+    if (use == Use::patch || use == Use::transposed_job) {
+      options.set_transpose(use == Use::transposed_job);
+      mislead(by_holders, other);
+      expect_solved("case", submit("case", 1, lines));
+      return;
+    }
+    const pb::Job job = expect_solved("case", submit("case", 1, lines));
+    mislead(by_holders, other);
+    const Result<double> error = ask_host(job, use == Use::product);
+    EXPECT_LE(error ? error.value() : 0, 1e-12);
+    if (!error) expect_solved("again", submit("again", 1, lines));  // as its client would
+  });
+  EXPECT_GT(passes("proof.found other entries of A"), 0);
+  EXPECT_GT(passes("patch.tallied_by_holder"), 0);
+  EXPECT_EQ(passes("proof.convicted_matrix"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Proofs, WrongPatch,
+                         testing::Combine(testing::Bool(),
+                                          testing::Values(Use::patch, Use::transposed_job, Use::held_solve,
+                                                          Use::product),
+                                          testing::Values(pb::DENSE, pb::LOW_RANK), testing::Bool()));
+
+TEST_F(Proofs, MeasureTheNormOfAWhateverTheWorkersRemember) {
+  options.set_method(pb::DENSE);
+  cluster.run([&] {
+    const double honest = expect_solved("job", submit("job")).accuracy().backward_error();
+    sleep_for(Seconds(5));
+    for (const auto& [name, worker] : workers) {
+      change_factors_of(name, [](job::HeldFactors& factors) {
+        if (factors.scaling) factors.scaling->norm_inf_exponent += 40;
+      });
+    }
+    const pb::Job job = expect_solved("case", submit("case"));
+    EXPECT_TRUE(job.attempts(0).reused_factors());
+    EXPECT_NEAR(std::log10(job.accuracy().backward_error()), std::log10(honest), 2);
+  });
+}
+
+class FalseMatrix : public Proofs {
+ protected:
+  // As an earlier release could store it: each slab has its own Sum, but only by another cut.
+  void store_mixture(bool keeps_sound_slabs) {
     const CodedMatrix other(a, shuffled(coded->cut()));
     ASSERT_EQ(other.sum(0), coded->sum(0));
     on("a1", [&](Worker& worker) {
       for (Index i = 0; i < coded->cut().slabs(); ++i) {
         worker.store().put(slab_id(bucket, other, i), other.slab(i)).value();
-        worker.store().erase(slab_id(bucket, *coded, i));
+        if (!keeps_sound_slabs) worker.store().erase(slab_id(bucket, *coded, i));
       }
     });
     sleep_for(Seconds(5));
+  }
+
+  Index stored_blocks() {
+    return std::ssize(cluster.at("a1", [&](Worker& w) { return w.store().inventory(bucket); }).value());
+  }
+
+  void expect_a_load_case_to_wait_for_a_and_end_rightly() {
+    const Index blocks = stored_blocks();
+    const Buffer b = submit("case");
+    pb::Job job;
+    const auto has_stopped = [&] {
+      on("a1", [&](Worker& worker) { job = worker.table().get("case").value(); });
+      return control::has_ended(job.state()) || control::is_paused(job);
+    };
+    ASSERT_TRUE(world::eventually(has_stopped, Seconds(300)));
+    sleep_for(Seconds(60)), has_stopped();
+    ASSERT_TRUE(control::is_paused(job) && job.pause().cause() == pb::Pause::MISSING_INPUT) << job.reason();
+    EXPECT_EQ(stored_blocks(), blocks);  // nothing is destroyed
+    const bool transposed = options.transpose();
+    options.set_transpose(false), submit("job"), options.set_transpose(transposed);
+    expect_solved("case", b);
+    EXPECT_TRUE(world::eventually([&] { return stored_blocks() == blocks; }));
+  }
+};
+
+TEST_F(FalseMatrix, NeedsNoSenderIfItsSlabsAreStoredInASoundCodingToo) {
+  code();
+  cluster.run([&] {
+    expect_solved("job", submit("job"));
+    store_mixture(/*keeps_sound_slabs=*/true);
+    expect_solved("case", submit("case"));
+  });
+  EXPECT_GT(disproofs(), 0);
+  EXPECT_EQ(passes("solve.paused_for_input"), 0);
+}
+
+TEST_F(FalseMatrix, IsAskedForAgainIfARawPartWasSpoiltBeforeItsChecksumWasTaken) {
+  cluster.run([&] {
+    expect_solved("job", submit("job"));
+    on("a1", [&](Worker& worker) {
+      const store::BlockId block{bucket, 1, sha256(raw_part(a, 1).view())};
+      worker.store().erase(block), sleep_for(Seconds(5));
+      worker.store().put(block, raw_part(other_a, 1)).value();
+    });
+    expect_a_load_case_to_wait_for_a_and_end_rightly();
+  });
+  EXPECT_EQ(passes("proof.block_set_aside"), 1);
+}
+
+class Mixture : public FalseMatrix,
+                public testing::WithParamInterface<std::tuple<pb::Method, bool, double>> {};
+
+TEST_P(Mixture, OfTwoCutsGivesNoAnswerUntilItIsSentAgain) {
+  code();
+  const auto [method, transposed, resident_share] = GetParam();
+  options.set_method(method), cluster.settings.resident_share = resident_share;
+  cluster.run([&, transposed = transposed] {
+    const pb::Job job = expect_solved("job", submit("job"));
+    store_mixture(/*keeps_sound_slabs=*/false);
     options.set_transpose(transposed);
     EXPECT_FALSE(ask_host(job, /*multiplies=*/true));
     EXPECT_FALSE(ask_host(job, /*multiplies=*/false));
-    submit("case");
-    const pb::Job refused = await_end("case");
-    EXPECT_EQ(refused.state(), pb::FAILED);
-    EXPECT_TRUE(refused.reason().starts_with("the stored matrix is not the one that was sent"))
-        << refused.reason();
+    expect_a_load_case_to_wait_for_a_and_end_rightly();
   });
   EXPECT_EQ(passes("proof.refused_resident") > 0, resident_share > 0);
+  EXPECT_EQ(passes("proof.block_set_aside"), coded->cut().slabs());
 }
 
 INSTANTIATE_TEST_SUITE_P(Proofs, Mixture,
