@@ -56,8 +56,8 @@ class SessionRequests::Handlers {
   static Epoch epoch_of(const wire::AdoptAnalysis& request) { return request.shared().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"equilibration and load", "load",          "", "scale columns", "",
-                      "equilibration",          "equilibration", ""}[pass.task()];
+    return std::array{"equilibration and load", "load", "", "scale columns", "", "equilibration",
+                      "equilibration",          "",     ""}[pass.task()];
   }
   static std::string span_name(const wire::ReadParts& pass) {
     if (pass.task() == wire::ReadParts::MEASURE_ROWS) return "equilibration";
@@ -72,6 +72,7 @@ class SessionRequests::Handlers {
   }
   static std::string span_name(const wire::SurveyModel&) { return "find neighbours"; }
   static std::string span_name(const wire::SumPatches&) { return "add up patches"; }
+  static std::string span_name(const wire::GatherPatch&) { return "gather a patch"; }
   static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
   static std::string span_name(const wire::MultiplyPatch&) { return "multiply by a patch"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
@@ -255,6 +256,9 @@ class SessionRequests::Handlers {
     });
     serve_bytes<wire::GetFineTiles>(
         [](Session& session, const auto& request, const Buffer&) { return session.fine_tiles(request); });
+    serve_bytes<wire::GatherPatch>([](Session& session, const auto& request, const Buffer&) {
+      return session.patches().gather(request), Buffer();
+    });
     serve_bytes<wire::FillPatch>(
         [](Session& session, const auto& request, const Buffer&) { return session.fill(request), Buffer(); });
     serve_bytes<wire::KeepSlice>([](Session& session, const auto& request, const Buffer& x) {
@@ -357,7 +361,7 @@ class SessionRequests::Handlers {
     listen_as_reader<wire::StripShare>(
         [](InputReader& input, const auto& message, const Buffer& sums) { input.take_share(message, sums); });
     listen_as_reader<wire::EndPass>([](InputReader& input, const auto& message, const Buffer&) {
-      input.broadcast().end(message.shared());
+      input.adjoint_sums().end(message.shared()), input.broadcast().end(message.shared());
     });
     Rpc& rpc = services_.rpc;
     registrations_.push_back(

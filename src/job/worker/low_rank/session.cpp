@@ -41,7 +41,7 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
                     {plan.links().data(), std::size_t(plan.links_size())},
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());
-  factors_->shortage = Factors::Shortage::none;
+  factors_->shortage = factors_->shortage_for_copy = Factors::Shortage::none;
   factors_->is_held_back = false;
   if (plan.attempt().reused_factors()) input().read_ahead();  // or else the compression reads them
 }
@@ -171,7 +171,7 @@ pb::Blob Session::save(const wire::SaveStrip& request) {
 HelperLane& Session::lane(Index number) {
   validate(is_below(number, kMostLanes), "a helper has few lanes");
   const Stream stream{epoch(), stream_of_lane(peers_, number), services_.settings.chunk_bytes};
-  return lanes_.try_emplace(number, peers_, stream, input().rows().shape()).first->second;
+  return lanes_.try_emplace(number, peers_, stream, input().rows().source()).first->second;
 }
 
 wire::Convened Session::convene(const wire::Convene& request, const Buffer& parts) {
@@ -225,14 +225,15 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   const History history(factors_->ring_origin,
                         {request.history().data(), std::size_t(request.history_size())});
   DistributedFactors factors = finished_factors(history);
+  FineLayout layout;
   std::optional<DistributedCopy> fine;
   if (request.has_fine_layout()) {
-    fine.emplace(peers_, epoch(),
-                 FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size()),
-                 *factors_->analysis, request.lane(), request.turn());
+    layout = FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size());
+    fine.emplace(peers_, epoch(), layout, *factors_->analysis, request.lane(), request.turn());
     if (scheduler::is_fp64_rung(factors_->attempt)) fine->insist();
   }
   factors.share_holders(request.turn());
+  factors.pack_if_it_pays(services_.directory, services_.settings);
   const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());
   Buffer start = fetch_iterates(peers_, epoch(), rhs_range, earlier);
   if (start.empty()) start = saved_iterates(services_, job, factors_->attempt.factors(), rhs_range);
@@ -323,7 +324,9 @@ wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
   poll_reply.set_reading_bytes_per_s(input().reading_bytes_per_s());
   if (shelves_) shelves_->report(poll_reply);
   poll_reply.set_out_of_memory(factors_->shortage != Factors::Shortage::none);
-  poll_reply.set_crowded(factors_->shortage == Factors::Shortage::crowded);
+  poll_reply.set_lacked_room_for_copy(factors_->shortage_for_copy != Factors::Shortage::none);
+  poll_reply.set_crowded((poll_reply.out_of_memory() ? factors_->shortage : factors_->shortage_for_copy) ==
+                         Factors::Shortage::crowded);
   return poll_reply;
 }
 
