@@ -55,6 +55,20 @@ def test_a_load_case_that_has_lost_a_coded_matrix_and_its_cut_takes_them_again_u
     cluster.solve(system, id="case")
 
 
+def test_a_backup_that_lacks_a_coded_matrix_brings_back_its_proof_and_with_that_its_cut(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    lost, system = new_cluster(workers=3, sites=3, rtt_ms=0), example("dam", 900)
+    lost.solve(system, id="job", coding="coded")
+    lost.watch("job", lambda job: job["acknowledged"])
+    cut = lost.request("GET", "/v1/jobs/job/cut")
+    assert cut.status == 200 and lost.ask("backup", scratch / "backup")["pinned"] == 0
+    lost.down()
+    cluster = new_cluster(workers=3, sites=3, rtt_ms=0)
+    cluster.ask("restore", scratch / "backup")
+    assert not cluster.status("job")["matrix"]["stored"]
+    assert cluster.request("GET", "/v1/jobs/job/cut").body == cut.body
+
+
 def pair_without(cluster: Cluster, coordinator: str) -> list[str]:
     """Two workers that hold the same strips, once the second copies are made. Empty until then."""
     stored = {node.name: b"".join(file.read_bytes() for file in Path(node.data_dir).glob("store/*.segment"))
