@@ -12,6 +12,8 @@
 
 **Tests.** `Collection.FreesWhatIsDeletedWhileItEvictsHundredsOfSmallCaches`, and `Collection.EvictsALargeCacheThatMustGoBefore…`.
 
+The case that showed it now holds on a real cluster.
+
 **Cost.** A small old cache can outlast a large newer one that had to go in any case.
 
 **Left.** Room that is all in small caches still comes back at five of them a second. A year's jobs were not tried.
