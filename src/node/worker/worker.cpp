@@ -12,6 +12,7 @@
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/paused_jobs.hpp"
 #include "job/held/held_solves.hpp"
+#include "matrix/sources/tally.hpp"
 #include "net/paths/speed_watch.hpp"
 #include "node/jobs/import_leftovers.hpp"
 #include "node/jobs/lost_records.hpp"
@@ -19,6 +20,8 @@
 #include "node/jobs/promised_room.hpp"
 #include "node/jobs/upload_expiry.hpp"
 #include "node/room/idle_load_cases.hpp"
+#include "node/saving/false_parts.hpp"
+#include "node/saving/late_proofs.hpp"
 #include "node/worker/drain_mark.hpp"
 #include "node/worker/planned_stop.hpp"
 #include "scheduler/schedule.hpp"
@@ -179,6 +182,11 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   scope_.spawn(
       [this] { release_idle_load_cases(table_, members_, [this] { return members_.is_coordinator(); }); });
   scope_.spawn([this] { keep_matrices(members_, table_, store_, config_.settings); });
+  scope_.spawn([this] {
+    const Rpc::Registration sifting = serve_sifting(seams_.rpc, members_, store_),
+                            tallies = matrix::serve_tallies(patch_reader_);
+    keep_proofs(seams_.rpc, members_, table_, store_);
+  });
   scope_.spawn([this] { keep_pins_through_outages(members_, table_, records_); });
 }
 
