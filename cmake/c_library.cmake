@@ -4,7 +4,7 @@ file(GLOB c_sources CONFIGURE_DEPENDS clients/c/*.cpp src/net/pacing/*.cpp clien
 file(GLOB_RECURSE codec_sources CONFIGURE_DEPENDS src/codec/*.cpp)
 list(APPEND c_sources ${codec_sources})
 list(FILTER c_sources EXCLUDE REGEX "/(residual|piped_upload)[.]cpp$")
-set(from_core api/compact api/matrix_pieces api/part_assembly api/parts api/patch api/run api/share buffer digest digest_lanes error headroom memory_limit probe weighted_sum)
+set(from_core api/compact api/matrix_pieces api/part_assembly api/parts api/patch api/run api/share buffer cgroups digest digest_lanes error headroom memory_limit probe weighted_sum)
 set(from_tls context openssl session vector_gcm)
 set(from_client groups jobs)
 foreach(folder core net/tls client)

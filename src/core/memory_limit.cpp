@@ -6,6 +6,8 @@
 #include <fstream>
 #include <limits>
 
+#include "core/cgroups.hpp"
+
 namespace farsolve {
 namespace {
 
@@ -19,45 +21,43 @@ Bytes limit_in(const fs::path& file) {
   return std::ifstream(file) >> limit && limit > 0 ? limit : kUnlimited;
 }
 
-// A group is bound by its ancestors too. In a container only the top of the path may be visible.
-Bytes tightest(fs::path folder, const fs::path& group, std::string_view file) {
-  Bytes limit = limit_in(folder / file);
-  for (const fs::path& step : group.relative_path())
-    limit = std::min(limit, limit_in((folder /= step) / file));
-  return limit;
+Bytes limit_of(const fs::path& group) {
+  return std::min({limit_in(group / "memory.max"), limit_in(group / "memory.high"),
+                   limit_in(group / "memory.limit_in_bytes")});
 }
 
-// In a file of lines such as "MemFree: 123 kB". Zero if it is not there.
-Bytes figure_in(const fs::path& file, std::string_view name) {
+// In a file of lines such as "MemFree: 123 kB" or "anon 123". Zero if it is not there.
+Index figure_in(const fs::path& file, std::string_view name) {
   std::ifstream lines(file);
   std::string word;
   while (lines >> word && word != name) continue;
-  Bytes kilobytes = 0;
-  lines >> kilobytes;
-  return kilobytes * kKiB;
+  Index figure = 0;
+  lines >> figure;
+  return figure;
+}
+
+// What all its processes hold that the kernel cannot drop, in version 2's words or in version 1's.
+Bytes held_in(const fs::path& group) {
+  const auto figure = [&](std::string_view name) { return figure_in(group / "memory.stat", name); };
+  return std::max(figure("anon") + figure("shmem"), figure("total_rss") + figure("total_shmem"));
 }
 
 }  // namespace
 
 Bytes page_cache_size(const fs::path& root) {
   constexpr Bytes kSlack = 128 * kMiB;  // for programs and logs
-  const Bytes in_group = memory_limit(root) - figure_in(root / "proc/self/status", "RssAnon:");
-  return std::min(figure_in(root / "proc/meminfo", "MemAvailable:"), in_group) - kSlack;
+  const Bytes own = figure_in(root / "proc/self/status", "RssAnon:") * kKiB;
+  Bytes room = figure_in(root / "proc/meminfo", "MemAvailable:") * kKiB;
+  for (const fs::path& group : cgroup_folders("memory", root)) {
+    if (const Bytes limit = limit_of(group); limit < kUnlimited)
+      room = std::min(room, limit - std::max(own, held_in(group)));
+  }
+  return room - kSlack;
 }
 
 Bytes memory_limit(const fs::path& root) {
   Bytes limit = Bytes(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  const fs::path mount = root / "sys/fs/cgroup";
-  std::ifstream groups(root / "proc/self/cgroup");
-  std::string id, controllers, group;
-  while (std::getline(groups, id, ':') && std::getline(groups, controllers, ':') &&
-         std::getline(groups, group)) {
-    if (controllers.empty()) {
-      limit = std::min({limit, tightest(mount, group, "memory.max"), tightest(mount, group, "memory.high")});
-    } else if (controllers.find("memory") != std::string::npos) {
-      limit = std::min(limit, tightest(mount / controllers, group, "memory.limit_in_bytes"));
-    }
-  }
+  for (const fs::path& group : cgroup_folders("memory", root)) limit = std::min(limit, limit_of(group));
   return limit;
 }
 

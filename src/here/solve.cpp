@@ -157,7 +157,7 @@ class Solver final : public KeptFactors::Solver {
               "the system is too large to solve here: dense factors need {:.3g} GB of memory, and "
               "{:.3g} GB are free. Solve it on a cluster, or on a machine with more memory. It needs "
               "them since {}",
-              dense_bytes(dense) / kDenseShare / 1e9, double(memory_) / 1e9, why));
+              dense_bytes(dense) / kDenseShare / 1e9, std::max(0.0, double(memory_)) / 1e9, why));
   }
 
   std::optional<double> sample() const {

@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "core/cgroups.hpp"
 #include "core/headroom.hpp"
 
 namespace farsolve::client {
@@ -81,9 +82,12 @@ void in_parallel(Index count, Index threads, const std::function<void(Index)>& b
 Index threads_within_memory(Bytes each, Bytes memory) { return std::clamp<Index>(memory / each, 1, 48); }
 
 Index core_count() {
+  static const std::optional<Index> quota = cores_by_quota();
   cpu_set_t allowed;
-  if (sched_getaffinity(0, sizeof allowed, &allowed) == 0) return CPU_COUNT(&allowed);
-  return std::max(1u, std::thread::hardware_concurrency());
+  const Index cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0
+                          ? CPU_COUNT(&allowed)
+                          : std::max(1u, std::thread::hardware_concurrency());
+  return std::min(cores, quota.value_or(cores));
 }
 
 Index reader_count() { return std::min(core_count(), kMostReaders); }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/cgroups.hpp"
 #include "core/memory_limit.hpp"
 #include "tests/unit/core/scratch_folder.hpp"
 
@@ -80,6 +81,29 @@ TEST(MemoryLimit, IsFoundAtTheTopInAVersion1Container) {
   root.put("proc/self/cgroup", "5:cpu:/other\n4:memory:/hidden/from/us\n0::/\n");
   root.put("sys/fs/cgroup/memory/memory.limit_in_bytes", "2000000\n");
   EXPECT_EQ(memory_limit(root.path()), 2000000);
+}
+
+TEST(MemoryLimit, LeavesOutWhatTheOtherProcessesOfAGroupHold) {
+  const ScratchFolder root;
+  root.put("proc/self/cgroup", "0::/outer/inner\n");
+  root.put("proc/meminfo", "MemAvailable: 100000000 kB\n");
+  root.put("sys/fs/cgroup/outer/memory.max", std::to_string(kGiB));
+  const Bytes alone = page_cache_size(root.path());
+  root.put("sys/fs/cgroup/outer/memory.stat", "anon 300000000\nfile 500000000\nshmem 1000\n");
+  EXPECT_EQ(page_cache_size(root.path()), alone - 300001000);
+}
+
+TEST(CpuQuota, IsTheTightestOfEitherVersionInWholeCores) {
+  const ScratchFolder root;
+  root.put("proc/self/cgroup", "3:cpuset:/a\n2:cpu,cpuacct:/b\n0::/outer/inner\n");
+  root.put("sys/fs/cgroup/outer/inner/cpu.max", "max 100000\n");
+  root.put("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "-1\n");
+  root.put("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(cores_by_quota(root.path()), std::nullopt);
+  root.put("sys/fs/cgroup/outer/cpu.max", "250000 100000\n");
+  EXPECT_EQ(cores_by_quota(root.path()), 3);
+  root.put("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "50000\n");
+  EXPECT_EQ(cores_by_quota(root.path()), 1);
 }
 
 TEST(MemoryLimit, IsTheMachinesWithoutAGroup) {
