@@ -37,9 +37,10 @@ void check(const wire::Prepare& plan) {
   validate(plan.first_steps_size() == layout.tiles() ||
                (plan.log().first_step() == 0 && plan.log().rows().empty()),
            "a recovery says where every tile starts");
+  // A coded matrix's parts are the strips of its cut, which may be single rows.
+  const Index parts = plan.source().matrix().has_coding() ? layout.n() : plan.layout().group_of_part_size();
   for (const wire::StoredBlock& part : plan.parts())
-    validate(plan.source().borrows() || is_below(part.index(), plan.layout().group_of_part_size()),
-             "a part is in the matrix");
+    validate(plan.source().borrows() || is_below(part.index(), parts), "a part is in the matrix");
   for (const wire::StoredBlock& snapshot : plan.snapshots())
     validate(snapshot.index() >= 0, "a snapshot has a name");
   for (const wire::Migration& migration : plan.migrations()) {

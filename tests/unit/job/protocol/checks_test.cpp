@@ -33,6 +33,19 @@ TEST(Checks, APlanWithAHolderOutsideItsWorkerGroupIsRefused) {
   EXPECT_THROW(check(plan), Failure);
 }
 
+TEST(Checks, ACodedMatrixMayHaveMoreStripsThanARawOneHasParts) {
+  wire::Prepare plan;
+  *plan.mutable_layout() = encode(kLayout);
+  plan.add_worker_group();
+  plan.mutable_holders()->Resize(int(kLayout.tiles()), 0);
+  plan.add_parts()->set_index(3);
+  EXPECT_THROW(check(plan), Failure);
+  plan.mutable_source()->mutable_matrix()->mutable_coding();
+  EXPECT_NO_THROW(check(plan));
+  plan.add_parts()->set_index(4);
+  EXPECT_THROW(check(plan), Failure);
+}
+
 TEST(Checks, WinnersThatAreNotWholeStepsOfTheMatrixsRowsLeaveTheLogAsItWas) {
   lu::PanelLog log(kLayout);
   for (const std::vector<Index>& rows : {std::vector<Index>{0, 4}, {0, 1, 2}, {-1, 1}}) {
