@@ -46,8 +46,10 @@ pb::Job outline_of(const pb::Job& job) {
   outline.set_matrix_of(job.matrix_of());
   if (job.attempts().empty() || (job.state() == pb::RUNNING && job.attempts().rbegin()->reused_factors()))
     *outline.mutable_affinity() = job.affinity();
-  else if (job.state() == pb::QUEUED)
+  else
     *outline.mutable_affinity()->mutable_team() = job.affinity().team();
+  if (!job.attempts().empty() && job.attempts().rbegin()->method() == pb::LOW_RANK)
+    outline.add_attempts()->set_precision(job.attempts().rbegin()->precision());
   outline.set_crowded_out(job.crowded_out());
   outline.mutable_matrix()->set_bucket(name_of_entries(job.matrix()));
   outline.mutable_matrix()->set_dtype(job.matrix().dtype());
@@ -79,6 +81,10 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   summary.set_paused(is_paused(*job));
   *summary.mutable_claim() = listed_claim(*job);
   if (job->state() != pb::UPLOADING) *summary.mutable_outline() = outline_of(*job);
+  for (const pb::Upload& upload : job->uploads()) {
+    if (job->state() == pb::UPLOADING && summary.claim().matrix_size() > 0 && !upload.team().empty())
+      *summary.mutable_outline()->mutable_affinity()->mutable_team() = upload.team();
+  }
   const Folder& folder = job->state() == pb::UPLOADING ? kUploads : kQueue;
   return Transaction::Put{folder.key(job->id()), encode(summary)};
 }

@@ -5,6 +5,7 @@
 #include "control/etcd/keys.hpp"
 #include "node/saving/pinning.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/unit/node/load_case_at_work.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -715,14 +716,36 @@ TEST_F(Matrices, ACacheWithAnOpenLoadCaseGetsItsParityOnceTheDisksHaveRoomAndNoS
   });
 }
 
-TEST_F(Matrices, ACacheWithAnOpenLoadCaseIsExpectedToFailToBeEvicted) {
+TEST_F(Matrices, ACacheWithAnIdleLoadCaseIsEvicted) {
   cluster.run([&] {
     solve("job");
     cluster.at("a1", [](Worker& w) { return w.uploads().create("open", {160}, "job", {}, {}, {true}); })
         .value();
     fill_for_a_while({kWorkers.begin(), kWorkers.end()});
-    const bool is_evicted = !matrix().stored;
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_evicted), "is_evicted");
+    EXPECT_FALSE(matrix().stored);
+    EXPECT_THAT(parts(), testing::IsEmpty());
+  });
+}
+
+TEST_F(Matrices, ACacheStaysOnFullDisksWhileALoadCaseIsAtWork) {
+  cluster.run([&] {
+    solve("job");
+    const auto at_work = keep_load_case_at_work(cluster, "open", {160}, "job");
+    fill_for_a_while({kWorkers.begin(), kWorkers.end()});
+    EXPECT_EQ(parts().size(), kParts);
+    EXPECT_EQ(solve("open", {}, "job").state(), pb::SOLVED);
+  });
+}
+
+TEST_F(Matrices, AnIdleLoadCaseGoesOnIfNobodyHasNeededTheRoom) {
+  cluster.settings.cache_retention_s = 100;
+  cluster.run([&] {
+    solve("job");
+    cluster.at("a1", [](Worker& w) { return w.uploads().create("case", {160}, "job"); }).value();
+    sleep_for(Seconds(1000));
+    EXPECT_EQ(status("case").job.claim().state(), pb::Claim::LAPSED);
+    EXPECT_EQ(solve("case", {}, "job").state(), pb::SOLVED);
+    EXPECT_TRUE(parts_go());
   });
 }
 
