@@ -146,9 +146,13 @@ bool gave_way(const pb::Attempt& attempt) {
   return outcome_of(attempt) == Outcome::penalties || outcome_of(attempt) == Outcome::too_soft;
 }
 
-// Then no factors in single precision will serve either.
+// Then no factors in single precision will serve either. But a large model may have given way only for being
+// slow, and tighter tiles are then the last hope of one that has no other method.
 bool has_failed_in_fp64(const pb::Job& job) {
   const pb::Attempt* const attempt = last_fp64_rung(job);
+  const bool was_rough =
+      attempt && (outcome_of(*attempt) == Outcome::too_rough || outcome_of(*attempt) == Outcome::inaccurate);
+  if (was_rough && job.n() >= kLastHopeFrom && !may_go_dense(job)) return false;
   return attempt && (attempt->passes() > 0 || outcome_of(*attempt) == Outcome::ill_conditioned) &&
          outcome_of(*attempt) != Outcome::out_of_memory;
 }

@@ -10,6 +10,7 @@
 #include "numeric/last_digits.hpp"
 #include "numeric/refinement/condition.hpp"
 #include "numeric/refinement/refinement.hpp"
+#include "numeric/verdict/convergence.hpp"
 #include "numeric/verdict/digits_needed.hpp"
 #include "numeric/verdict/forward_error.hpp"
 #include "numeric/verdict/near_passes.hpp"
@@ -27,8 +28,6 @@ namespace {
 constexpr double kDoubtfulCondition = 1e11, kDoubtfulIfTight = 1e14;
 // Of ‖y‖ / ‖c‖. Noise in place of a zero can hold a model, and then x is huge although every digit is right.
 constexpr double kSuspectSize = 1e11;
-// From this order on, a dense solve takes longer than thirty passes.
-constexpr Index kWorthPatience = 10'000;
 constexpr double kTightTies = 1e4;
 constexpr std::string_view kAdviceOnUnits =
     "If the unknowns have very different units, state their typical sizes with --scales.";
@@ -605,7 +604,8 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   const bool is_soft = answer.verdict == Verdict::ill_conditioned;
   const bool has_tight_ties = system.ties && system.ties->magnification >= kTightTies;
   const bool outdoes_the_copy = system.fine && (has_tight_ties || search->has_met_soft_motions());
-  if (system.may_give_way && copy_may_be_to_blame(answer) && (is_soft || outdoes_the_copy)) {
+  const bool would_crawl = deserves_patience && is_quicker_to_give_way(system, kPassesOfPatience);
+  if (system.may_give_way && copy_may_be_to_blame(answer) && (is_soft || outdoes_the_copy || would_crawl)) {
     answer.verdict = Verdict::too_soft, answer.reason = kTooSoft;
   } else if ((system.fine || deserves_patience) &&
              (copy_may_be_to_blame(answer) || (is_soft && system.is_tight()))) {

@@ -2,6 +2,7 @@
 #include "numeric/verdict/rough_factors.hpp"
 
 #include "core/probe.hpp"
+#include "numeric/verdict/convergence.hpp"
 #include "numeric/verdict/null_vector.hpp"
 
 namespace farsolve::numeric {
@@ -17,7 +18,6 @@ constexpr Goal kEstimateGoalIfSoft{&Errors::relative_residual, 1e-4, 0.05};
 
 // A softness is ‖S·e‖₂ / ‖e‖₂ over the same for y₀, so the condition of S is at least its inverse.
 constexpr double kWorthPolishing = 1e-9;
-constexpr double kBeyondFp32 = 1e-6;
 // Factors that leave more of the probe than this are wrong in too many directions for one digit to help.
 constexpr double kHopelessError = 0.9;
 // An estimate that is so many times less than the probe has proven has missed the weakest motion.
@@ -26,19 +26,8 @@ constexpr double kMissedMotion = 2;
 constexpr double kLeastGain = 30;
 // Under this condition, it is not softness that makes a copy fall short.
 constexpr double kSoftCondition = 1e8;
-// From here on, polishing may yet prove the matrix singular.
-constexpr double kNearlySingular = 1e13;
 // The rigid motions of two bodies.
 constexpr Index kMostNullVectors = 12;
-
-// ‖S‖₁·‖e‖₁ / ‖S·e‖₁, which the condition is at least.
-template <Entry E>
-double proven_condition(const Refinement<E>& probe) {
-  double condition = 0;
-  for (const RefinementStep& step : probe.steps())
-    condition = std::max(condition, 1 / step.errors.scaled_normwise);
-  return condition;
-}
 
 // The first correction does not count: ties may magnify the copy's error in it. Nor does the last, which does
 // no more than reach the target.
@@ -77,8 +66,8 @@ double polished_condition(const Tools<E>& tools, Trial<E>& probe, double typical
   Refinement<E> candidate(probe, probe_goal(system, typical));
   system.compute([&] { candidate.deflate(weakest); });
   Refinement<E>::refine(tools, {&candidate, 1});
-  if (proven_condition(candidate) >= kSingularCondition) probe = candidate.trial();
-  return proven_condition(candidate);
+  if (proven_condition(candidate.steps()) >= kSingularCondition) probe = candidate.trial();
+  return proven_condition(candidate.steps());
 }
 
 RoughFindings give_way(double condition, const Scaling& scaling) {
@@ -98,7 +87,7 @@ RoughFindings judge_lost_probe(const Tools<E>& tools, Refinement<E>& probe) {
             fmt::format("Refinement with the low-rank factors did not recover a known solution, by pass {}.",
                         steps.size())};
   }
-  double condition = proven_condition(probe);
+  double condition = proven_condition(probe.steps());
 
   if (condition < kSingularCondition && softness <= kWorthPolishing)
     condition = std::max(condition, polished_condition(tools, probe.trial(), typical));
@@ -119,8 +108,7 @@ bool is_stuck_on_a_soft_motion(const Refinement<E>& probe) {
   if (steps.size() < 3 || probe.tolerable()) return false;
   const Errors &before = steps.end()[-2].errors, &last = steps.back().errors;
   return last.size > before.size / kLeastGain && last.stiffness > before.stiffness / 2 &&
-         last.stiffness <= kBeyondFp32 * steps[0].errors.stiffness &&
-         proven_condition(probe) < kNearlySingular;
+         last.stiffness <= kBeyondFp32 * steps[0].errors.stiffness && !may_prove_singular(steps);
 }
 
 // Puts the two `magnified` right-hand sides behind the probe, and refines all that is not yet.
@@ -138,10 +126,13 @@ RoughFindings estimate_with(const Tools<E>& tools, std::vector<Refinement<E>>& b
     steps = batch[probe].steps().size();
     Refinement<E>::refine(tools, batch, 1);
     // No further pass can undo that proof.
-    if (!batch[probe].tolerable() && proven_condition(batch[probe]) >= kSingularCondition)
+    if (!batch[probe].tolerable() && proven_condition(batch[probe].steps()) >= kSingularCondition)
       return judge_lost_probe(tools, batch[probe]);
-    if (system.may_give_way && corrector.was_fine() && is_stuck_on_a_soft_motion(batch[probe]))
-      return give_way(proven_condition(batch[probe]), system.scaling);
+    const bool crawls =
+        !batch[probe].tolerable() &&
+        is_quicker_to_give_way(system, passes_left(batch[probe].steps(), system.fine.has_value()));
+    if (crawls || (system.may_give_way && corrector.was_fine() && is_stuck_on_a_soft_motion(batch[probe])))
+      return give_way(proven_condition(batch[probe].steps()), system.scaling);
   }
   Refinement<E>::refine(tools, batch);
   if (!batch[probe].tolerable()) return judge_lost_probe(tools, batch[probe]);
@@ -175,7 +166,7 @@ RoughFindings refine_with_rough_factors(const Tools<E>& tools, std::vector<Refin
   // The iteration can find a soft motion of which the factors know nothing, so that they chose badly. The
   // exact passes can find one of which the copy knows nothing either.
   Corrector<E>& corrector = tools.corrector;
-  const double proven = proven_condition(batch[probe]) / system.scaling.norm1;
+  const double proven = proven_condition(batch[probe].steps()) / system.scaling.norm1;
   const auto has_missed = [&] { return proven > kMissedMotion * findings.inverse.scaled; };
   const bool is_blind =
       has_missed() || (system.fine && (corrector.has_stalled() || stood_still(batch[probe])));

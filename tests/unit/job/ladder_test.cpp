@@ -400,6 +400,13 @@ TEST(Ladder, KeepsTheFp64RungIfItsRoundsGaveOtherNumbersWhenTheyRanAgain) {
               ElementsAre(kFirst, "LOW_RANK FP64 rounds 1e-12", "LOW_RANK FP64 1e-12"));
 }
 
+TEST(Ladder, LeavesALargeModelWithNoOtherMethodItsTighterTilesIfTheFp64RungWasTooRough) {
+  pb::Job job = only_low_rank(job_of(50'000));
+  const End rough{"too_rough", 9, 1e5};
+  climb_with_fp64(job, {{"too_soft", 4, 1e5}, rough, rough, rough, rough});
+  EXPECT_EQ(job.attempts().rbegin()->tolerance(), 3e-5);
+}
+
 TEST(Ladder, BlamesTheMemoryAndNotTheSupportsIfTheFp64RungDidNotFit) {
   pb::Job job = job_of(50'000);
   job.set_too_large_for_dense(true);
