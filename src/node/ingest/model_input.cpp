@@ -159,17 +159,29 @@ std::vector<Member> ModelInput::live_from_self(std::vector<Member> workers) cons
   return workers;
 }
 
+// As in a running job, only most workers can show that a model is too slow, and not they.
 Result<pb::ModelTrial> ModelInput::try_on(std::vector<Member> workers) const {
-  const std::vector<Address> asked = some_of(roomy_among(live_from_self(workers), workers), 0);
   pb::TryModel request;
   *request.mutable_model() = model_;
   request.set_times_rhs(needs_rhs_);
-  Index weak = 0;
-  return matrix::first_in_turn(rpc_, asked, kPatienceWithTrial, [&](Index i) {
-    return unless_machines_fault(matrix::ask_for_trial(rpc_, asked[i], request, timeout_), weak,
-                                 std::ssize(asked), directory_)
-        .message;
-  });
+  const auto ask = [&](const std::vector<Address>& asked, Seconds patience) {
+    Index weak = 0;
+    return matrix::first_in_turn(rpc_, asked, patience, [&](Index i) {
+      return unless_machines_fault(matrix::ask_for_trial(rpc_, asked[i], request, timeout_), weak,
+                                   std::ssize(asked), directory_)
+          .message;
+    });
+  };
+  workers = roomy_among(live_from_self(workers), workers);
+  const std::vector<Address> first = some_of(workers, 0);
+  const Result<pb::ModelTrial> trial = ask(first, kPatienceWithTrial);
+  if (!trial || !sandbox::is_out_of_time(trial->fault().reason())) return trial;
+  std::vector<Address> further;
+  for (const Member& worker : workers) {
+    const bool are_most = 2 * (first.size() + further.size()) > workers.size();
+    if (!are_most && std::ranges::count(first, worker.address) == 0) further.push_back(worker.address);
+  }
+  return further.empty() ? trial : ask(further, /*patience=*/{});
 }
 
 Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {

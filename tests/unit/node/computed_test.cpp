@@ -223,13 +223,9 @@ TEST_F(Computed, TwoSlowSitesFailNoJobThatIsSubmittedThere) {
   cluster.run([&] { submit().value(), expect_solved(); });
 }
 
-TEST_F(Computed, IsExpectedToFailToLookBeyondTheFourSlowWorkersThatATrialAsks) {
+TEST_F(Computed, ATrialLooksBeyondTheFourSlowWorkersThatItAsksFirst) {
   for (const char* name : {"a1", "b1", "c1", "d1"}) run_out_of_time(name);
-  cluster.run([&] {
-    submit().value();
-    const pb::Job job = ending();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.reason(), ""), sandbox::kOutOfTime);
-  });
+  cluster.run([&] { submit().value(), expect_solved(); });
 }
 
 TEST_F(Computed, AModelThatHangsEverywhereFailsWhileAMinorityIsDownAndOneRunsNoModels) {
