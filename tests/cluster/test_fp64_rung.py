@@ -99,3 +99,26 @@ def test_helpers_do_not_judge_a_weakly_held_body_without_the_patches_of_a_lost_s
     cluster.kill(*victims)
     job = cluster.finish("soft", model)
     assert rungs(job) == [("low-rank", "fp32", "too_soft"), ("low-rank", "fp64", "solved")]
+
+
+def test_a_weakly_held_body_keeps_its_rung_while_workers_are_down_whose_memory_its_copy_needs(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster(workers=8, rtt_ms=2, settings={"memory_mb": 399})  # too little for the dense method
+    cluster.kill("worker4", "worker6", "worker8")
+    cluster.submit(example("springs-1e-10", 8000), id="soft")
+    job = cluster.watch("soft", lambda job: job["state"] in ("solved", "failed") or job["pause"], 200, 0.5)
+    assert job["state"] == "solved" or "other workers were down" in job["reason"]
+    assert rungs(job)[1:] in ([("low-rank", "fp64", "running")], [("low-rank", "fp64", "solved")])
+
+
+def test_a_weakly_held_body_stays_compressed_beside_another_that_holds_the_memory(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster(workers=2, sites=2, rtt_ms=2, settings={"memory_mb": 900, "threads": 2})
+    model, bob = example("springs-1e-10", 5500), cluster.add_user("bob")
+    hold_second_attempt(cluster, model, "refining")
+    bob.submit(model, id="second")
+    bob.watch("second", lambda job: job["state"] in ("solved", "failed") or "Waiting" in job["reason"]
+              or job["pause"], 200, 0.5)
+    holds.release("soft")
+    for job in cluster.finish("soft", model), bob.finish("second", model):
+        assert rungs(job) == [("low-rank", "fp32", "too_soft"), ("low-rank", "fp64", "solved")]

@@ -455,6 +455,12 @@ EpochRun::Ending Run::refine() {
     if (const auto shortage = await_shortage_for_copy()) return *shortage;
   }
   const numeric::Findings& answer = searched.value();
+  // Other factors can do without their copy, but may then fall short where they would have served.
+  if (answer.verdict != numeric::Verdict::solved && !attempt_failure_of(answer).final && fine &&
+      fine->has_failed()) {
+    const auto shortage = await_shortage_for_copy();
+    if (shortage && shortage->cause() == Cause::resources) return *shortage;
+  }
   log_time(fmt::format("Refining, with {} triangular solves,", factors_->solves()));
   return conclude(answer, growth_);
 }
