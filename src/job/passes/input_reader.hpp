@@ -47,6 +47,7 @@ class InputReader {
 
  private:
   using Results = std::map<Index, Buffer>;  // by part
+  matrix::Stretch stretch_of(const wire::ReadParts& request) const;
   template <numeric::Entry E>
   Results multiply(const matrix::Rows& rows, const numeric::Scaling& scaling, const Buffer& x_bytes,
                    const wire::ReadParts& request);
@@ -70,8 +71,6 @@ class InputReader {
   matrix::Rows rows_with(const wire::PlacedParts& orphans) const;
   With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
                                 const Buffer& payload);
-  With<wire::InputRead> combine(wire::InputPass::Task task,
-                                const std::vector<With<wire::InputRead>>& results) const;
 
   const Services& services_;
   Peers& peers_;
