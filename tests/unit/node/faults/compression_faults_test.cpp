@@ -278,6 +278,27 @@ TEST_P(CompressionFaults, TheFineCopyIsTriedAgainAfterOneProductHasFailed) {
   });
 }
 
+TEST_P(CompressionFaults, FactorsThatFallShortWithoutACopyThatANeighbourHasCrowdedOutKeepTheirRung) {
+  System soft{"job", 640, 1, "springs-1e-10"};
+  soft.submission.options = system.submission.options;
+  const auto crowd_out = [](const Factors& held) {
+    Factors& factors = const_cast<Factors&>(held);
+    return factors.shortage_for_copy = Factors::Shortage::crowded, true;
+  };
+  cluster.run([&] {
+    cluster.world.links().set_filter([](const Address&, const Address&, Packet& packet) {
+      if (is<job::wire::SumPatches>(packet)) packet.header[1] ^= 1;
+      return true;
+    });
+    submit(soft);
+    EXPECT_TRUE(
+        world::eventually([&] { return those(crowd_out), job().has_pause() || job().attempts_size() > 1; }));
+    cluster.world.links().set_filter({});
+    EXPECT_EQ(job().attempts_size(), 1);
+    EXPECT_NE(job().reason().find("other jobs have taken the memory"), std::string::npos) << job().reason();
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, CompressionFaults, testing::Range(0, 3));
 
 }  // namespace
