@@ -2,14 +2,20 @@
 
 import itertools
 import os
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 import pytest
 from common import ROOT, TAKEN, Example, NewCluster
 from upgrading import await_releases, go_back_and_forth_under_load, markers, names, number_of, start_on
 
 from farsolve_audit.trial import Trial
-from farsolve_lab import Cluster, holds, program
+from farsolve_lab import Cluster, System, holds, program
 from farsolve_lab.command import Running
 
 EARLIER = Path(os.environ.get("FARSOLVE_FORMAT_5", ROOT / "build/earlier/build/bin/farsolve"))
@@ -45,6 +51,46 @@ def test_a_low_rank_job_goes_on_half_way_through_upgrading(
         cluster.ask("may-stop", "voter1", wait=True, timeout=120)  # once all the workers answer
         job = cluster.solve(system, id=name, method="low-rank", coding=coding)
         assert not job["recoveries"] and len(job["attempts"]) == 1
+
+
+@contextmanager
+def crawling(pid: int) -> Iterator[None]:
+    """The process gets a twentieth of the time, and so still answers pings."""
+    ended = threading.Event()
+
+    def throttle() -> None:
+        while not ended.wait(0.0025):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.05)
+            os.kill(pid, signal.SIGCONT)
+
+    (thread := threading.Thread(target=throttle)).start()
+    try:
+        yield
+    finally:
+        ended.set()
+        thread.join()
+
+
+@pytest.mark.parametrize("coding", ["raw", "coded"])
+def test_workers_of_the_earlier_release_stand_in_for_a_slow_one_with_the_transpose(
+    new_cluster: NewCluster, example: Example, scratch: Path, coding: str
+) -> None:
+    model = example("dam", 4000)
+    adjoint = System.of(scratch / "adjoint", np.load(model.a).T, np.load(model.b))
+    cluster = founded_by_the_earlier(
+        new_cluster(workers=6, rtt_ms=0, settings=LOW_RANK | {"resident_share": 0}))
+    cluster.solve(model, id="matrix", method="low-rank", coding=coding, keep="1h")
+    upgraded = cluster.workers()[::2]
+    cluster.stop(*cluster.workers())
+    start_on(program(), cluster, *upgraded)
+    start_on(EARLIER, cluster, *cluster.workers()[1::2])
+    cluster.ask("may-stop", "voter1", wait=True, timeout=120)
+    home = cluster.ask("solve", model.b, matrix_of="matrix", output=adjoint.x)["coordinator"]
+    with crawling(cluster.node(next(name for name in upgraded if name != home)).pid):
+        job = cluster.ask("solve", model.b, matrix_of="matrix", transpose=True, output=adjoint.x, timeout=120)
+    assert len(job["attempts"]) == 1 and "malformed" not in cluster.run("logs", job["id"]).stdout
+    assert adjoint.check().componentwise < 1e-14
 
 
 @pytest.mark.wan

@@ -45,12 +45,13 @@ wire::InputPass request_for(const wire::InputPass& of_branch, std::span<const Pl
 
 }  // namespace
 
-With<wire::InputRead> sum_columns(Peers& peers, Index n, std::span<const PlacedPart> parts,
+With<wire::InputRead> sum_columns(Peers& peers, Index n, std::vector<PlacedPart> parts,
                                   wire::InputPass request, const Buffer& payload) {
   request.set_of_each(request.task());
   request.set_task(wire::InputPass::ADD_UP);
   std::map<WorkerId, std::vector<const PlacedPart*>> by_reader;
-  for (const PlacedPart& part : parts) {
+  for (PlacedPart& part : parts) {
+    std::ranges::stable_partition(part.readers, [&](WorkerId one) { return one == part.planned_for; });
     request.add_planned_for(int(part.planned_for.value_or(-1)));
     const auto reader = std::ranges::find_if(part.readers, [&](WorkerId one) { return !peers.is_lost(one); });
     by_reader[reader == part.readers.end() ? peers.self() : *reader].push_back(&part);
@@ -102,6 +103,9 @@ With<wire::InputRead> add_up_branch(Peers& peers, Index n, const wire::InputPass
   const auto read = [&](const Reading& reading) {
     auto reply =
         peers.call_revocably<wire::InputRead>(reading.reader, request_for(request, parts, reading), payload);
+    // An earlier release reads all that is in its plan, so it cannot stand in beside its own reading.
+    if (reply.value().message.parts_size() != std::ssize(reading.parts))
+      throw Failure(error(Code::unavailable, "{} read other parts too", peers[reading.reader].name()));
     replies[reading.number] = std::move(reply).value();
   };
   const Hedging hedging =

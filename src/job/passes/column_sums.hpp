@@ -8,7 +8,7 @@
 namespace farsolve::job {
 
 // The root's side. `request` needs only its epoch and its task.
-With<wire::InputRead> sum_columns(Peers& peers, Index n, std::span<const PlacedPart> parts,
+With<wire::InputRead> sum_columns(Peers& peers, Index n, std::vector<PlacedPart> parts,
                                   wire::InputPass request, const Buffer& payload);
 
 // An adder's side.

@@ -482,8 +482,7 @@ Buffer DistributedMatrix::sum_columns(wire::InputPass::Task task, const Buffer& 
   request.set_task(task);
   With<wire::InputRead> sums;
   for (Index breaks = 0;
-       !try_pass([&] { sums = job::sum_columns(peers_, shape_.n, std::vector(parts_), request, payload); },
-                 breaks);)
+       !try_pass([&] { sums = job::sum_columns(peers_, shape_.n, parts_, request, payload); }, breaks);)
     continue;
   check_all_read(sums.message);
   return sums.payload;

@@ -139,11 +139,10 @@ class HedgedReading {
       changed_.wait([&] { return has_begun; });
       await_time_to_pass_substitute(reader, parts, asked);
     };
-    const auto is_final = [](const Error& error) { return !is_fault_of_peer(error); };
     hedged_call(peers_,
                 {{reader, kOnlyOnFailure, by_reader},
                  {std::nullopt, kOnlyOnFailure, by_others, await_turn, hedging_.twins_share}},
-                is_final)
+                is_fault_of_work)
         .value();
     return std::move(*prevailed);
   }

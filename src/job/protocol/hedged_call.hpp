@@ -27,6 +27,7 @@ inline constexpr Patience kOnlyOnFailure{kUntilDone};
 
 using IsFinal = bool (*)(const Error&);
 inline bool is_conflict(const Error& error) { return error.code == Code::conflict; }
+inline bool is_fault_of_work(const Error& error) { return !is_fault_of_peer(error); }
 
 // Fails as the last way did, or at once with an error that `is_final`.
 Result<Buffer> hedged_call(Peers& peers, std::vector<Way> ways, IsFinal is_final = is_conflict);

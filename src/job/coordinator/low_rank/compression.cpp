@@ -268,7 +268,7 @@ void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder,
   });
   if (status) return;
   std::erase(able_[strip], holder);
-  const bool may_pass = status.error().code == Code::unavailable || status.error().code == Code::fenced;
+  const bool may_pass = is_fault_of_peer(status.error());
   // The loss of its last holder is for the epoch to judge, which may not need the strip any more.
   const bool has_holder = lu::each_has_one_left({able_[strip]}, worker_group_.lost());
   if (!may_pass || (!has_holder && !worker_group_.is_lost(holder))) failure_ = status.error();

@@ -149,8 +149,7 @@ Report Rounds::report_of(GroupId id) {
   };
   for (;; sleep_for(kRetryInterval)) {
     const Result<Buffer> reply = worker_group_.peers().ask_any(hosts_->candidates(id, kAtOnce), ask);
-    const bool may_pass =
-        !reply && (reply.error().code == Code::unavailable || reply.error().code == Code::fenced);
+    const bool may_pass = !reply && is_fault_of_peer(reply.error());
     if (!may_pass || !survive())
       return Report::decode(plan_.level(id.level), id.group,
                             split_buffers(reply.value(), std::ssize(need.items)));

@@ -2,7 +2,7 @@
 
 #include "core/probe.hpp"
 #include "job/protocol/decoding_time.hpp"
-#include "job/protocol/lateness.hpp"
+#include "job/protocol/hedged_call.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 
 namespace farsolve::job::low_rank {
@@ -30,10 +30,6 @@ constexpr Seconds kLeastPatienceIfCoded{0.3};
 constexpr double kLateIfCoded = 1.3;
 constexpr Seconds kLeastMargin{0.5};
 constexpr Index kFewestToShareReading = 32;
-
-bool may_pass(const Error& failure) {
-  return failure.code == Code::unavailable || failure.code == Code::fenced;
-}
 
 class Fetching {
  public:
@@ -65,30 +61,24 @@ class Fetching {
     const WorkerId reader = parts[0].placed->readers(0);
     const bool has_copies =
         std::ranges::all_of(parts, [](const Part& part) { return part.placed->readers_size() > 1; });
-    bool failed = false;
     const Instant began = now();
-    const auto is_late = [&] {
-      const bool is_slow = answers_ > 0 && now() - began > kLateFactor * waited_ / answers_ + slack_;
-      return has_copies && (is_slow || lateness_.is_due() || peers_.silence(reader) >= patience_);
-    };
-    Signal changed;
+    // Its near tiles serve the next round, so the usual reader goes on even if others were quicker.
     const auto ask_reader = [&] {
-      const Status status = capture([&] { from(reader, parts); });
-      if (status) ++answers_, waited_ += now() - began;
-      if (status || !may_pass(status.error())) return status.value();
-      failed = true, changed.notify();
-      changed.wait([] { return false; });
+      from(reader, parts, Abandoned::runs_on);
+      return ++answers_, waited_ += now() - began, Buffer();
     };
     const auto ask_others = [&] {
-      while (!changed.wait_for(has_copies ? look_ : kUntilDone, [&] { return failed || is_late(); }))
-        peers_.probe(reader, look_);
-      if (!failed) probe("low_rank.asked_other_copy_for_runs");
-      const Status status =
-          for_each_index(std::ssize(parts), kCallsInFlight, [&](Index i) { from_others(parts[i]); });
-      if (!status) changed.wait([&] { return failed; });
-      status.value();
+      probe("low_rank.asked_other_copy_for_runs");
+      for_each_index(std::ssize(parts), kCallsInFlight, [&](Index i) { from_others(parts[i]); }).value();
+      return Buffer();
     };
-    race({ask_reader, ask_others}).value();
+    const auto await_slowness = [&] {
+      while (answers_ == 0 || now() - began <= kLateFactor * waited_ / answers_ + slack_) sleep_for(look_);
+    };
+    const Way others =
+        has_copies ? Way{std::nullopt, {patience_, kUntilDone, &lateness_}, ask_others, await_slowness}
+                   : Way{std::nullopt, kOnlyOnFailure, ask_others};
+    hedged_call(peers_, {{reader, kOnlyOnFailure, ask_reader}, others}, is_fault_of_work).value();
     lateness_.note_open(--open_);
   }
 
@@ -104,9 +94,11 @@ class Fetching {
   void from_others(const Part& part) {
     const auto& readers = part.placed->readers();
     const std::vector<WorkerId> holders(readers.begin() + 1, readers.end());
-    const auto ask = [&](WorkerId worker) { return from(worker, {&part, 1}), Buffer(); };
+    const auto ask = [&](WorkerId worker) {
+      return from(worker, {&part, 1}, Abandoned::is_cancelled), Buffer();
+    };
     const auto answer = peers_.ask_any(holders, {kQuiet}, ask);
-    if (answer || !may_pass(answer.error())) return void(answer.value());
+    if (answer || !is_fault_of_peer(answer.error())) return void(answer.value());
     std::vector<WorkerId> stand_ins;
     for (Index i = 0; i < peers_.size() && stand_ins.size() < 2; ++i) {
       const WorkerId worker = (part.placed->block().index() + i) % peers_.size();
@@ -116,7 +108,7 @@ class Fetching {
     peers_.ask_any(stand_ins, {kQuiet}, ask).value();
   }
 
-  void from(WorkerId reader, std::span<const Part> parts) {
+  void from(WorkerId reader, std::span<const Part> parts, Abandoned abandoned) {
     wire::ReadRuns request;
     request.set_epoch(wanted_.epoch);
     request.set_samples(wanted_.order.samples);
@@ -137,7 +129,7 @@ class Fetching {
         assign(row.mutable_own_tiles(), wanted_.own_tiles.at(position));
       }
     }
-    const With<wire::RunsRead> reply = peers_.call_unless_lost<wire::RunsRead>(reader, request).value();
+    const With<wire::RunsRead> reply = peers_.call<wire::RunsRead>(reader, request, {}, abandoned).value();
     if (wanted_.order.is_further() && !reply.message.is_terse()) return void(is_complete_ = false);
     const std::vector<Buffer> rows = split_buffers(reply.payload, std::ssize(positions));
     for (std::size_t i = 0; i < rows.size(); ++i) take_(positions[i], rows[i]);
