@@ -32,6 +32,7 @@
 - `hedge_late_strips` stays. Every holder of a compressed strip must end up with it, so there is no loser to cancel, and the first answer does not end the wait.
 - The sums of a raw matrix's surveys, and the sharing of a patch's scales, still begin again if they lose a worker. The second waits for a slow one.
 - A helper that is slow and answers pings keeps its batch.
+- A slow reader whose twin is gone is waited for. To send its slabs to another would take it longer than to multiply them.
 - Three waits for a lost request still end by the clock: 10 s in the broadcast and in the scales' sums, and 30 s beyond the company's patience in a helper's lane.
 - A worker still has three routes to A·x, and raw parts two rules for slow readers.
 

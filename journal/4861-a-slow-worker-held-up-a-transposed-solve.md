@@ -23,3 +23,6 @@ For the columns' sizes of a large raw matrix an adder has no room for so many re
 A worker of the release before keeps one set of sums for a pass. If it was asked twice, the pass is made again with one call for each worker.
 
 **Tests.** `Passes.EndSoonAndInTheSameEpoch`, on the simulation's clock. `LostWorkers.ATransposedJobRepeatsAtMostThePassThatLostAWorker` had demanded that the pass be repeated, and now also takes the twin's reading.
+
+**The fix's own bug,** found by slowing a worker in a cluster of both releases. For the columns' sizes, a worker of the release before reads all parts of its plan, whichever it is asked for. As a substitute it gave them twice, and every epoch ended with "every part is read once".
+Such a reply now fails only that way, and each part is first asked of the worker that has it in its plan. `test_workers_of_the_earlier_release_stand_in_for_a_slow_one_with_the_transpose` has that setting.
