@@ -18,10 +18,11 @@ Index parts_per_group(const Shape& shape, Bytes room) {
 }  // namespace
 
 // One group is read while each thread works on another.
-SharedScan::SharedScan(const Rows& rows, Index threads, Bytes memory)
+SharedScan::SharedScan(const Rows& rows, Index threads, MemoryLedger& memory)
     : rows_(rows),
+      memory_(memory),
       most_groups_(threads + 1),
-      parts_per_group_(parts_per_group(rows.shape(), memory / kMemoryPerScan / most_groups_)) {}
+      parts_per_group_(parts_per_group(rows.shape(), memory.memory() / kMemoryPerScan / most_groups_)) {}
 
 // Until its own product is complete, a caller works for whichever is next.
 template <numeric::Entry E>
@@ -106,6 +107,10 @@ void SharedScan::release(const Group& group) {
 template <numeric::Entry E>
 void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
   if (group.products.size() > 1) probe("matrix.shared_a_read");
+  // A coded strip is read a tile at a time.
+  const Bytes part_size =
+      rows_.shape().is_coded() ? 0 : rows_.shape().rows.largest() * rows_.shape().row_size();
+  const auto charge = memory_.note(std::ssize(group.parts) * part_size);
   const Stretch stretch = group.products[0]->stretch;
   const Index cols = stretch.cols(rows_.shape().n);
   std::vector<numeric::View<const E>> xs;

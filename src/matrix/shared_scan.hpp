@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "core/runtime/memory_ledger.hpp"
 #include "matrix/rows.hpp"
 #include "matrix/stretch.hpp"
 #include "numeric/system/products.hpp"
@@ -20,8 +21,8 @@ struct Company {
 // it.
 class SharedScan {
  public:
-  // The parts of `rows` do not matter. It must outlive this.
-  SharedScan(const Rows& rows, Index threads, Bytes memory);
+  // The parts of `rows` do not matter. It and the ledger must outlive this.
+  SharedScan(const Rows& rows, Index threads, MemoryLedger& memory);
 
   // By part, as in part_products.hpp. All callers have one scaling. Waits in a fiber, and throws Failure. It
   // waits for its company first. See also Part::shown.
@@ -68,6 +69,7 @@ class SharedScan {
   void work_on(const Group& group, const numeric::Scaling& scaling);
 
   const Rows& rows_;
+  MemoryLedger& memory_;
   const Index most_groups_, parts_per_group_;
   std::list<std::shared_ptr<Product>> products_;
   Index groups_ = 0;  // under way

@@ -67,7 +67,7 @@ class HeldSolves::Host {
       throw Failure(error(Code::unavailable, "too many solves wait at {}", services_.directory.self().name));
     }
     waiting_[user] += cost, all_waiting_ += cost;
-    return {nullptr, [this, user, cost](void*) {
+    return {nullptr, [this, user, cost, charge = services_.memory.note(cost)](void*) {
               all_waiting_ -= cost;
               if ((waiting_.at(user) -= cost) == 0) waiting_.erase(user);
             }};

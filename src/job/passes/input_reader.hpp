@@ -82,7 +82,7 @@ class InputReader {
   const std::optional<numeric::Scaling>* scaling_;
   const Load load_;
   Broadcast broadcast_{peers_};
-  matrix::SharedScan scan_{rows_, services_.directory.self().threads, services_.directory.self().memory};
+  matrix::SharedScan scan_{rows_, services_.directory.self().threads, services_.memory};
   matrix::StripShares shares_;
   AdjointSums adjoint_sums_{peers_, rows_.shape()};
   double reading_bytes_per_s_ = 0;

@@ -72,7 +72,7 @@ Buffer BatchExchange::serve(const wire::GetRhsColumns& request) {
   Buffer block;
   if (const auto turn = kept.reading.acquire(); (block = kept.bytes).empty()) {
     block = services_.store.get({request.rhs().bucket(), request.block(), request.rhs().digests(0)}).value();
-    if (block_bytes_ + block.size() <= room()) kept.bytes = block, block_bytes_ += block.size();
+    if (of_blocks_.take(block.size())) kept.bytes = block;
   }
   const Bytes first = request.block() * kBlobBlockSize,
               end = std::min(first + block.size(), request.rhs().size());
@@ -88,9 +88,13 @@ Buffer BatchExchange::serve(const wire::GetRhsColumns& request) {
   return columns.slice(0, size);
 }
 
+void BatchExchange::drop_blocks() {
+  for (auto& [name, block] : blocks_) block.bytes = {};
+  of_blocks_.set_held(0);
+}
+
 bool BatchExchange::keep(RhsRange rhs_range, Index n, Index columns, Buffer x) {
-  if (x.empty() || solved_bytes_ + x.size() > room()) return false;
-  solved_bytes_ += x.size();
+  if (x.empty() || of_solved_.held() + x.size() > room() || !of_solved_.take(x.size())) return false;
   solved_[rhs_range.first] = {n, columns, std::move(x)};
   return true;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/runtime/memory_ledger.hpp"
 #include "farsolve/helpers.pb.h"
 #include "job/protocol/batch.hpp"
 #include "job/protocol/peers.hpp"
@@ -48,6 +49,7 @@ class BatchExchange {
     Buffer x;
   };
 
+  void drop_blocks();
   Bytes room() const { return services_.directory.self().memory / kMemoryPerExchange; }
   template <numeric::Entry E>
   Buffer gather(const wire::StoreResultBlock& request, RowSpan rows, const Buffer& given_rows);
@@ -57,7 +59,8 @@ class BatchExchange {
   const std::string job_id_;
   std::map<std::pair<Index, Digest>, Block> blocks_;  // of b
   std::map<Index, Solved> solved_;                    // by their first right-hand side
-  Bytes block_bytes_ = 0, solved_bytes_ = 0;
+  MemoryAccount of_blocks_{&services_.memory, Worth::handy, [this] { drop_blocks(); }};
+  MemoryAccount of_solved_{&services_.memory, Worth::needed};
 };
 
 }  // namespace farsolve::job

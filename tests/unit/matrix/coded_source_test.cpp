@@ -195,7 +195,8 @@ TEST_F(CodedSource, HasTheSameProductInTwoStretchesAndShowsWhatEachHas) {
     const Matrix<double> x(kOrder, count);
     for (Index k = 0; k < kOrder * count; ++k)
       x.data[k] = std::ldexp(std::sin(double(k)), scaling.col_exponents[k % kOrder]);
-    SharedScan scan(rows, 1, kGiB);
+    MemoryLedger memory(kGiB);
+    SharedScan scan(rows, 1, memory);
     const auto product = [&](Summation summation, Stretch stretch) {
       Digest shown;
       const auto run =
@@ -452,7 +453,8 @@ TEST_P(PatchedStrips, GiveEachOfACompanyItsOwnProductInEverySummation) {
     PatchReader reader(node.runtime(), node.rpc(), store, directory);
     const Rows rows(patched_source(coded_source(store, shape, cut, kRoom), reader, record, {}),
                     {strip(kStrip), Part{cut->strips()}}, 1);
-    SharedScan scan(rows, 1, kGiB);
+    MemoryLedger memory(kGiB);
+    SharedScan scan(rows, 1, memory);
     const numeric::Scaling ones{std::vector<int>(n), std::vector<int>(n)};
     using enum numeric::Summation;
     const std::array summations{near, doubled, working, near, doubled, only_signed};

@@ -111,22 +111,17 @@ void Factors::drop_some_of_fine_copy() {
 }
 
 MemoryLedger::Permit Factors::claim_room(Bytes more) {
-  return claim_room(more, keeper.is_due_first() ? kPatienceOfFirst : kPatienceOfOthers);
-}
-
-bool Factors::has_room() { return claim_room(0, Seconds(0)) != nullptr; }
-
-MemoryLedger::Permit Factors::claim_room(Bytes more, Seconds patience) {
   if (shortage != Shortage::none) return nullptr;
   const auto claim = std::make_shared<MemoryAccount>(ledger_, Worth::needed);
   if (!ledger_) return claim;
   keeper.settle();
+  const auto await = [&] {
+    const bool outwaits = keeper.is_due_first() && shortage_with(more) == Shortage::crowded;
+    return claim->take(more, due, outwaits ? kPatienceOfFirst : kPatienceOfOthers);
+  };
   // What asks for nothing must not wait behind others, since it may be about to give memory back.
   const bool fits =
-      (more == 0 && claim->take(0)) ||
-      (needed_ + arriving_ + more <= ledger_->capacity() &&
-       claim->take(more, due,
-                   shortage_with(more) == Shortage::own ? std::min(patience, kPatienceOfOthers) : patience));
+      (more == 0 && claim->take(0)) || (needed_ + arriving_ + more <= ledger_->capacity() && await());
   if (!fits && shortage == Shortage::none) shortage = shortage_with(more), keeper.note_shortage();
   if (shortage != Shortage::none) return nullptr;
   arriving_ += more;

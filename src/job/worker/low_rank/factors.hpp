@@ -54,8 +54,6 @@ struct Factors final : HeldFactors {
   // Room for `more`, while the result lives. It waits for a while in a fiber. Null means a shortage, which
   // lasts for the epoch.
   MemoryLedger::Permit claim_room(Bytes more);
-  // The same for what it has already, without waiting.
-  bool has_room();
   // For the fine copy, which causes no shortage. It never waits.
   bool has_spare_room(Bytes more);
 
@@ -100,7 +98,6 @@ struct Factors final : HeldFactors {
  private:
   void drop_some_of_fine_copy();
   Shortage shortage_with(Bytes more) const;
-  MemoryLedger::Permit claim_room(Bytes more, Seconds patience);
 
   MemoryLedger* ledger_ = nullptr;
   std::optional<MemoryAccount> fine_account_;

@@ -70,7 +70,7 @@ void TeamMember::spawn(std::function<void()> body) {
 
 // Without it, this waits until the coordinator has heard and ends the epoch. Polls can be seconds apart.
 void TeamMember::await_room(Bytes more) {
-  if (more > 0 ? factors_.claim_room(more) != nullptr : factors_.has_room()) return;
+  if (factors_.claim_room(more)) return;
   changed_.notify();
   changed_.wait([] { return false; });
 }
@@ -297,7 +297,7 @@ void TeamMember::report(const wire::Poll& request, Seconds interval, wire::PollR
            (known < std::ssize(reports_) && engine_.columns().empty());
   });
   status_.value();
-  told_of_shortage_ = !factors_.has_room();
+  told_of_shortage_ = factors_.shortage != Factors::Shortage::none;
   for (const wire::PanelReport& report : std::span(reports_).subspan(known))
     *poll_reply.add_panels() = report;
   if (const auto step = engine_.disagreement()) poll_reply.set_disagreement_at(*step);

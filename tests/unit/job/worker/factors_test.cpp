@@ -339,7 +339,7 @@ TEST_F(FullProcess, SaysThatItLackedRoomForTheFineCopyWithoutAShortage) {
     const auto room = neighbour->claim_room(kMemory / 2);
     EXPECT_FALSE(factors->has_spare_room(kMore));
     EXPECT_EQ(factors->shortage_for_copy, Shortage::crowded);
-    EXPECT_TRUE(factors->has_room());
+    EXPECT_TRUE(factors->claim_room(0));
   });
 }
 
