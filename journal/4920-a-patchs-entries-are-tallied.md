@@ -1,6 +1,6 @@
 # A patch's entries are tallied
 
-**Problem.** [The proof of a product](4552-every-product-proves-what-it-has-used.md) took the root's entries before a patch was laid over them. The new ones came to a reader in slices, from the holders of the patch, and were checked by their size. In the simulation we gave one reader another patch of the same lines, and let holders send the wrong rows. Nothing noticed either.
+**Problem.** [The proof of a product](4552-every-product-proves-what-it-has-used.md) took the root's entries before a patch was laid over them. The new ones came to a reader in slices, from the holders of the patch, and were checked by their size. So nothing would have noticed a reader that took another patch of the same lines, or a holder that sent the wrong rows. The simulation now plants both.
 
 **Design.** A reader adds up a hash of each new number and of its place in the user's A, as the tile goes into the kernel. That *tally* follows the root's content in the reply, so companies, helpers, guests and residents needed no code of their own.
 The asker has each part's tally from the holders of the patch. They check a whole part against the sender's SHA-256, and decide which entries survive by two arrays, of the last patch that names each row and column. That shares no code with the readers' flattening.

@@ -2,7 +2,7 @@
 
 **Found by** reading, for the list of [what stayed unproved](4552-every-product-proves-what-it-has-used.md).
 
-**How it showed.** With a remembered ‖A‖∞ that was 2⁴⁰ too large, a load case reported a backward error that much too small. Worse, a row whose scale was 2⁶⁰ too small passed for rounding noise: for A = I and b = (1, 1), the gate gave x = (1, 2) a componentwise error under ε.
+**How it showed.** With a remembered ‖A‖∞ that was 2⁴⁰ too large, the gate reported a backward error that much too small. Worse, a row whose scale was 2⁶⁰ too small passed for rounding noise: for A = I and b = (1, 1), the gate gave x = (1, 2) a componentwise error under ε.
 
 **Cause.** The scales and norms come from surveys, some of which workers made as the slabs arrived. The proof showed only that all readers used the same ones.
 

@@ -33,7 +33,7 @@ class ResidualCode {
   int spare_bits_ = 0;
   int least_exponent_ = 0;  // of a prediction that is not zero: biased, and before the scales
   Word largest_error_ = 0;  // its bits, before the scales
-  Scratch<double> col_weights_, zeros_;
+  Scratch<double> col_weights_;
   Scratch<Small> col_scales_, offsets_, exponents_;
 };
 

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "job/passes/proof.hpp"
 #include "codec/identity/sum.hpp"
 #include "codec/slabs/slab.hpp"
+#include "job/passes/proof.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 #include "matrix/sources/part_blocks.hpp"
 
