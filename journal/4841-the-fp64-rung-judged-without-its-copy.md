@@ -16,6 +16,6 @@ We first meant to let the workers never drop this rung's copy. But a worker hold
 
 The same mistake was on the FP32 rungs: factors that would have served with their copy fell short without it, and cost a rung. If a neighbour or an absent worker is why the copy had no room, the attempt now waits too.
 
-The workers' ledger of memory came at the same time, and the second case then fitted five workers. At n = 8,000 it does not. That job was paused, and after the workers' return it was solved in the same attempt, from its checkpoint.
+The third case already held when we ran it before this fix, probably by [4321](4321-a-fault-costs-no-rung.md) or [4320](4320-few-large-jobs-at-once-each-on-its-team.md). Its test only guards it. The workers' ledger of memory came at the same time, and the second case then fitted five workers. At n = 8,000 it does not. That job was paused, and after the workers' return it was solved in the same attempt, from its checkpoint.
 
 **Tests.** In `test_fp64_rung.py`, one for each case, and `CompressionFaults.FactorsThatFallShortWithoutACopyThatANeighbourHasCrowdedOutKeepTheirRung`.

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import numpy as np
+import pytest
 from common import Example, NewCluster
 
 from farsolve_lab import Cluster, Json, System, holds, wait_until
@@ -101,11 +102,12 @@ def test_helpers_do_not_judge_a_weakly_held_body_without_the_patches_of_a_lost_s
     assert rungs(job) == [("low-rank", "fp32", "too_soft"), ("low-rank", "fp64", "solved")]
 
 
+@pytest.mark.parametrize("n", [6500, 8000])  # the first just fits the others
 def test_a_weakly_held_body_keeps_its_rung_while_workers_are_down_whose_memory_its_copy_needs(
-        new_cluster: NewCluster, example: Example) -> None:
+        new_cluster: NewCluster, example: Example, n: int) -> None:
     cluster = new_cluster(workers=8, rtt_ms=2, settings={"memory_mb": 399})  # too little for the dense method
     cluster.kill("worker4", "worker6", "worker8")
-    cluster.submit(example("springs-1e-10", 8000), id="soft")
+    cluster.submit(example("springs-1e-10", n), id="soft")
     job = cluster.watch("soft", lambda job: job["state"] in ("solved", "failed") or job["pause"], 200, 0.5)
     assert job["state"] == "solved" or "other workers were down" in job["reason"]
     assert rungs(job)[1:] in ([("low-rank", "fp64", "running")], [("low-rank", "fp64", "solved")])
