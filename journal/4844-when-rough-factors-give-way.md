@@ -2,7 +2,7 @@
 
 **Problem.** At 186af844, six of twenty sound models of n = 16,000 took 16 to 63 passes over A. Four made 26 to 56 in a first attempt that then gave way to one of 6 or 7. The aim is 12.
 
-**Most of that had gone already.** A cluster then made no fine copy at that order, and since [4401](4401-where-hard-models-lost-their-passes.md) it usually makes one from n = 10,000. With the default settings, on four workers, two draws each of nine families at n = 16,000 took 3 to 5 passes, but for `bearing` with 11 and 12. The families were `thin-walled`, `hollow-section`, `pipe-bend`, `slit`, `i-beam`, `shell-roof`, `pile`, `coating` and `bearing`.
+**Most of that had gone already.** A cluster then made no fine copy at that order, and since [4401](4401-a-stall-at-the-rounding-is-no-stall.md) it usually makes one from n = 10,000. With the default settings, on four workers, two draws each of nine families at n = 16,000 took 3 to 5 passes, but for `bearing` with 11 and 12. The families were `thin-walled`, `hollow-section`, `pipe-bend`, `slit`, `i-beam`, `shell-roof`, `pile`, `coating` and `bearing`.
 
 What remained is an attempt that has no copy, or whose copy does not help. We printed the probe's error at each pass, at n = 10,000 and without a copy:
 
@@ -41,6 +41,6 @@ A large model may now give way only for being slow. So if the FP64 rung is too r
 |---|---|---|---|
 | 4 | 8 | 4 + 10 | 12 + 8 |
 
-A weakly held body needs four passes to measure its softness, and the FP64 rung then takes 8 to 10. We have no trace of that `penalty-ties`. In [4401](4401-where-hard-models-lost-their-passes.md), such a load wandered just above its target after the probe had converged. Giving way at that point would save a few passes for the price of sixty, so we do not.
+A weakly held body needs four passes to measure its softness, and the FP64 rung then takes 8 to 10. We have no trace of that `penalty-ties`. In [4401](4401-a-stall-at-the-rounding-is-no-stall.md), such a load wandered just above its target after the probe had converged. Giving way at that point would save a few passes for the price of sixty, so we do not.
 
 **Seen once, and not explained.** One coded upload of `bearing`, seed 13, n = 16,000, went dense at once, where two others of the same matrix were compressed. We think that the sample's rows differed.
