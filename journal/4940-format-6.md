@@ -14,6 +14,8 @@ The other new fields need no gate: users' numbers, a renewal without its matrix,
 `test_mixed_releases.py` now founds a cluster on the real 186af844, and uses that release's client for the audit's load. It upgrades two sites of four, takes them back, upgrades all and finishes.
 A dense job runs through all eight moves, and after each a coded low-rank job is solved, and a load case on the one before. Then the record is checked against every promise.
 
+It found one bug: a restore just after the finish was refused by a worker that had yet to learn of it. That refusal now asks the voters first.
+
 **Why CI does not run it yet.** `FARSOLVE_EARLIER_RELEASE=1 scripts/test` builds 186af844 from the git history, and runs it.
 
 | | processor time | on four busy cores |

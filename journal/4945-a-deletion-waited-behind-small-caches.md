@@ -12,7 +12,7 @@
 
 **Tests.** `Collection.FreesWhatIsDeletedWhileItEvictsHundredsOfSmallCaches`, and `Collection.EvictsALargeCacheThatMustGoBefore…`.
 
-The case that showed it now holds on a real cluster.
+The case that showed it now holds on a real cluster: the room is back after 5 s, as it is after 4 without those caches.
 
 **Cost.** A small old cache can outlast a large newer one that had to go in any case.
 

@@ -1,11 +1,13 @@
 #include "node/backup/restore.hpp"
 
+#include "control/etcd/keys.hpp"
 #include "control/jobs/job_record.hpp"
 #include "control/jobs/lifecycle.hpp"
 #include "control/jobs/matrix_findings.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/readers.hpp"
 #include "control/jobs/retention.hpp"
+#include "control/membership/generations.hpp"
 #include "core/api/job_id.hpp"
 #include "core/validation.hpp"
 #include "node/backup/coming_back.hpp"
@@ -29,10 +31,18 @@ void check_bucket(const std::string& bucket) {
     throw Failure(error(Code::invalid, "a backup has no such bucket"));
 }
 
-void check_saved_job(const pb::SavedJob& saved, const Directory& directory) {
+// A refusal is final, and this worker may learn of an upgrade's finish only seconds later.
+bool is_active(Index format, const RestoreServices& services) {
+  if (format <= services.directory.active_format()) return true;
+  const control::Read generation{control::KeyRange::only(control::kGenerationKey)};
+  return format <= control::generation_in(services.table.etcd().commit({.reads = {generation}})->single(0))
+                       .active_format();
+}
+
+void check_saved_job(const pb::SavedJob& saved, const RestoreServices& services) {
   const pb::Job& job = saved.job();
   check_job_id(own_id(job.id())).value();
-  if (const Index format = std::max(saved.format(), least_format(job)); format > directory.active_format())
+  if (const Index format = std::max(saved.format(), least_format(job)); !is_active(format, services))
     throw Failure(
         error(Code::conflict, "it needs data format {}; upgrade the cluster, and finish that", format));
   const bool has_ended = control::has_ended(job.state());
@@ -75,7 +85,8 @@ class JobRestore : RestoreServices {
     }
     Restored reply;
     reply.set_id(job_.id());
-    if (outcome == Restored::ADDED && job_.awaits_owner() && !directory.may_write(Feature::awaiting_owners))
+    if (outcome == Restored::ADDED && job_.awaits_owner() &&
+        !is_active(format_of(Feature::awaiting_owners), *this))
       throw Failure(error(Code::conflict, "it has not ended, and so needs `farsolve upgrade finish` first"));
     const bool deletes = outcome == Restored::ADDED && own && job_.state() == pb::DELETED;
     const bool is_known = outcome == Restored::KNOWN && own;
@@ -192,7 +203,7 @@ class JobRestore : RestoreServices {
 }  // namespace
 
 pb::RestoredJob restore_job(const RestoreServices& services, const pb::SavedJob& saved, bool has_new_owner) {
-  check_saved_job(saved, services.directory);
+  check_saved_job(saved, services);
   for (int round = 0; round < kMostRounds; ++round) {
     const auto outcome = capture([&] { return JobRestore(services, saved).run(has_new_owner); });
     if (outcome || outcome.error().code != Code::fenced) return outcome.value();
