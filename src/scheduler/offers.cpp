@@ -115,6 +115,7 @@ void Reservations::fit_in(Reservation& reservation) const {
     if (reservation.is_slight())
       return load.slight_jobs >= kMostSlightJobsOnWorker + has_spare * kSparePlaces;
     const Index places = kMostJobsOnWorker + has_spare * kSparePlaces;
+    if (reservation.is_load_case()) return load.load_cases >= places;
     if (reservation.is_minor()) return load.minor_jobs >= places;
     return load.jobs_by_method[reservation.method] >= places &&
            (!reservation.is_heavy() || mean_company > double(places - 1));

@@ -17,7 +17,7 @@ using control::QueuePlace;
 constexpr Index kMostCounted = 32;
 // Of a raw matrix. A smaller one is solved in seconds.
 constexpr Bytes kHeavyFrom = 16 * kGiB;
-// A reader's working memory is at most this part of its worker's.
+// The working memory of a reader, or of a load case, is at most this part of its worker's.
 constexpr Index kMemoryPerReader = 8;
 // The FP64 rung keeps 64 bits of each number, and the first rung 16.
 constexpr Index kFp64OverFirstRung = 4;
@@ -26,7 +26,7 @@ bool is_stored_low_rank(const Reservation& reservation) {
   return reservation.method == pb::LOW_RANK && !reservation.place->outline.matrix().has_computed();
 }
 
-bool is_load_case(const QueuePlace& place) {
+bool brings_few_loads(const QueuePlace& place) {
   return place.finds_factors() && control::may_share_passes(place.outline);
 }
 
@@ -34,11 +34,13 @@ bool is_load_case(const QueuePlace& place) {
 
 bool Reservation::is_heavy() const {
   const pb::Job& job = place->outline;
-  return is_stored_low_rank(*this) && !is_load_case(*place) &&
+  return is_stored_low_rank(*this) && !brings_few_loads(*place) &&
          job.n() * job.n() * entry_bytes(job.matrix().dtype()) >= kHeavyFrom;
 }
 
 bool Reservation::is_minor() const { return is_stored_low_rank(*this) && !is_heavy(); }
+
+bool Reservation::is_load_case() const { return is_stored_low_rank(*this) && brings_few_loads(*place); }
 
 std::vector<Index> Reservation::all_workers() const {
   std::vector<Index> all = workers;
@@ -176,7 +178,7 @@ Bytes Reservations::memory_for(const Reservation& reservation, const Problem& pr
     memory = std::max(memory, std::min(all, wider));
   }
   // Its factors are there already.
-  if (reservation.is_minor() && is_load_case(*reservation.place)) memory = kFixedWorkingMemory;
+  if (reservation.is_load_case()) memory = std::min(kFixedWorkingMemory, all / kMemoryPerReader);
   // The rest is the worker's own, for which fit_in() leaves room once.
   if (reservation.is_heavy()) memory -= kFixedWorkingMemory / 2;
   const Index times = job.crowded_out();
@@ -252,9 +254,10 @@ void Reservations::count_loads() {
     for (const Index worker : reservation.ring_holders) ++loads_[worker].teams;
     for (const Index worker : reservation.all_workers()) {
       Load& load = loads_[worker];
-      ++load.jobs, ++(reservation.is_slight()  ? load.slight_jobs
-                      : reservation.is_minor() ? load.minor_jobs
-                                               : load.jobs_by_method[reservation.method]);
+      ++load.jobs, ++(reservation.is_slight()      ? load.slight_jobs
+                      : reservation.is_load_case() ? load.load_cases
+                      : reservation.is_minor()     ? load.minor_jobs
+                                                   : load.jobs_by_method[reservation.method]);
       load.busy += reservation.busy;
       load.utilisation += reservation.utilisation();
       load.memory += memory_on(worker, reservation);

@@ -27,6 +27,8 @@ struct Reservation {
   // has a small matrix, or brings only a few loads, and takes no heavy one's place.
   bool is_heavy() const;
   bool is_minor() const;
+  // Of the minor ones. It has places of its own, and so waits for no job that factors.
+  bool is_load_case() const;
   // It takes a place on each of these: its workers, and its readers.
   std::vector<Index> all_workers() const;
 
@@ -76,7 +78,7 @@ class Reservations {
   struct Load {
     Index jobs = 0;
     std::array<Index, pb::Method_ARRAYSIZE> jobs_by_method{};
-    Index slight_jobs = 0, minor_jobs = 0;  // which are not among those
+    Index slight_jobs = 0, minor_jobs = 0, load_cases = 0;  // which are not among those
     Index teams = 0;
     Seconds busy{};
     double utilisation = 0;

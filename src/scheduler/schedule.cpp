@@ -25,15 +25,20 @@ constexpr double kBrief = 0.1;
 constexpr double kBriefBesideDense = 0.5;
 
 // Only the jobs that came before a blocked one count, so the passing stops when they end.
-// Beside a heavy job, a slight or a minor one is brief whatever the estimates say.
+// Beside a heavy job, a slight or a minor one is brief whatever the estimates say. So is a load case beside a
+// minor one that factors.
 bool is_brief(const Reservation& reservation, const Reservation& blocked, const Reservations& reservations) {
-  const bool is_lesser = blocked.is_heavy() && (reservation.is_slight() || reservation.is_minor());
+  const auto is_lesser_than = [&](const Reservation& other) {
+    if (other.is_heavy()) return reservation.is_slight() || reservation.is_minor();
+    return reservation.is_load_case() && other.is_minor() && !other.is_slight() && !other.is_load_case();
+  };
+  const bool is_lesser = is_lesser_than(blocked);
   if (is_lesser && !blocked.lacks_memory) return true;  // it takes nothing that the other waits for
   return std::ranges::any_of(reservations.running(), [&](const Reservation& other) {
     const double part =
         reservation.method == pb::LOW_RANK && other.method == pb::DENSE ? kBriefBesideDense : kBrief;
     return other.place->queued < blocked.place->queued &&
-           (reservation.ends <= part * other.ends || (is_lesser && other.is_heavy()));
+           (reservation.ends <= part * other.ends || (is_lesser && is_lesser_than(other)));
   });
 }
 

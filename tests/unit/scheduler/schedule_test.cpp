@@ -535,6 +535,20 @@ TEST_F(Peak, AJobTakesAPlaceOnTheHoldersOfItsMatrixWhicheverWorkersFactorIt) {
   }
 }
 
+TEST_F(Peak, ALoadCaseWaitsForNoSmallJobThatFactors) {
+  for (const Bytes memory : {3900 * kMiB, 480 * kMiB}) {  // the others wait for a place, or for memory
+    queue.clear();
+    for (Member& worker : workers) worker.memory = memory;
+    for (int i = 0; i < 8; ++i) add_coded(std::to_string(i), 8000, pb::FLOAT64, 0);
+    for (QueuePlace& place : queue) place.outline.mutable_options()->set_panel_width(512);  // on all workers
+    ASSERT_LT(start_all(), 8);
+    add_coded("loads", 8000, pb::FLOAT64, 0);
+    job("loads").set_matrix_of("earlier");
+    job("loads").mutable_affinity()->set_factored_by(pb::LOW_RANK);
+    EXPECT_EQ(start_next(), "loads") << memory;
+  }
+}
+
 TEST_F(Peak, TheFp64RungReservesItsOwnRoom) {
   const auto company_of = [&](pb::Precision precision) {
     queue.clear(), random.seed();
