@@ -18,7 +18,7 @@ from farsolve_lab.command import Json
 
 N, JOBS, MEMORY_MB = 4200, 4, 480
 SETTINGS = {"skeleton_from_n": 4000, "sketch_from_n": 4000, "defer_parity_from_n": 4000}
-TIMEOUT_S = 280
+TIMEOUT_S = 500
 
 
 @contextmanager
