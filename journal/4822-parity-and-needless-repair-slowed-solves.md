@@ -11,7 +11,7 @@ A class of its own, between the two, would be a fifth connection to each peer. C
 A scanner takes a block that has been on its way for 5 s for damaged, and one with a single copy so far for a last copy. Its order goes to the holder, which is the worker that is still putting that block. That worker now does nothing, and the scanner looks again later.
 A longer grace would delay every real repair, and suit only one speed of link.
 
-With both, the slowest load case took 7.1 s, against 2.3 alone.
+With both, the slowest load case took 7.1, 11.6 and 10.4 s in three runs on a very busy machine, against 2.0 to 2.3 alone. **The case asks for four times at most, so it stays open,** and the second mend's gain is within the noise.
 
 **What is left.** A load case is a chain of round trips, and uploads that yield still raise those from about 30 ms to 70 or 100. The dense jobs of those uploads then load their rows as solves.
 

@@ -1,9 +1,9 @@
-"""While another user's uploads fill the links between the sites, a load case of a few seconds waits about as
-long as they do.
+"""While another user's uploads fill the links between the sites, a load case takes three to six times as
+long as alone.
 
-Its vectors are some hundred kB. They seem to share one queue, first in first out, with the uploads'
-copies and parity. No fault is needed, and the cores are mostly idle. The control is the same load case
-before and after the uploads.
+It is a chain of round trips. Uploads that yield still make those two or three times as long, and their
+dense jobs then load their rows in the solves' class (journal/4822). No fault is needed. The control is
+the same load case before the uploads.
 """
 
 import time
