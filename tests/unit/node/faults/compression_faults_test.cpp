@@ -173,6 +173,21 @@ TEST_P(CompressionFaults, ASlowCompressorIsRelieved) {
   });
 }
 
+TEST_P(CompressionFaults, ASiteOfSlowCompressorsIsRelieved) {
+  cluster.run([&] {
+    await_compressor();
+    const std::string site = witness[0] == 'd' ? "c" : "d";
+    const auto slow_down = [&](double by) {
+      for (const char* number : {"1", "2"}) cluster.world.node(site + number).set_slowdown(by);
+    };
+    slow_down(1000);
+    EXPECT_TRUE(world::eventually([&] { return job().progress().phase() == "factoring"; }, Seconds(200)));
+    EXPECT_TRUE(ran("low_rank.hedged_late_strip"));
+    slow_down(1);
+    EXPECT_EQ(ended().state(), pb::SOLVED);
+  });
+}
+
 TEST_P(CompressionFaults, AWorkerThatRestartsDuringTheRollCallIsNotTakenToHaveWhatItHad) {
   cluster.run([&] {
     world::Node& victim = await_compressor();
@@ -275,6 +290,27 @@ TEST_P(CompressionFaults, TheFineCopyIsTriedAgainAfterOneProductHasFailed) {
     EXPECT_TRUE(ran("low_rank.went_on_without_fine_copy"));
     EXPECT_GT(later_sums, 0);
     cluster.world.links().set_filter({});
+  });
+}
+
+TEST_P(CompressionFaults, FactorsThatFallShortWithoutACopyThatANeighbourHasCrowdedOutKeepTheirRung) {
+  System soft{"job", 640, 1, "springs-1e-10"};
+  soft.submission.options = system.submission.options;
+  const auto crowd_out = [](const Factors& held) {
+    Factors& factors = const_cast<Factors&>(held);
+    return factors.shortage_for_copy = Factors::Shortage::crowded, true;
+  };
+  cluster.run([&] {
+    cluster.world.links().set_filter([](const Address&, const Address&, Packet& packet) {
+      if (is<job::wire::SumPatches>(packet)) packet.header[1] ^= 1;
+      return true;
+    });
+    submit(soft);
+    EXPECT_TRUE(
+        world::eventually([&] { return those(crowd_out), job().has_pause() || job().attempts_size() > 1; }));
+    cluster.world.links().set_filter({});
+    EXPECT_EQ(job().attempts_size(), 1);
+    EXPECT_NE(job().reason().find("other jobs have taken the memory"), std::string::npos) << job().reason();
   });
 }
 
