@@ -45,6 +45,7 @@ class JointCall {
     if (!request->reply) {
       const Instant latest = now() + last_took_;
       do {
+        waiting_.remove_if([](const auto& waiter) { return waiter.expired(); });  // or this might never wait
         arrived_.wait_for(kForTheOthers, [&] { return std::ssize(waiting_) >= searches; });
       } while (in_calls < searches && now() < latest);
       const Instant began = now();
