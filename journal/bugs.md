@@ -706,3 +706,30 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 4756 [Behind a proxy: a dead line, a cut body and a wrong password](4756-behind-a-proxy.md)
 - 4757 [Ordinary inputs that were refused, and two that were misread](4757-ordinary-inputs-and-true-messages.md)
 - 4758 [Under `ulimit -v`, every command spun for ever](4758-every-command-spun-under-ulimit.md)
+- 4801 [Kept factors left jobs no memory](4801-kept-factors-left-jobs-no-memory.md)
+- 4802 [A product with many short columns](4802-a-product-with-many-short-columns.md)
+- 4803 [Thin strips filled a worker's memory](4803-thin-strips-filled-a-worker.md)
+- 4804 [A joint call spun on the loop](4804-a-joint-call-spun.md)
+- 4821 [A job takes a place where it reads](4821-a-job-takes-a-place-where-it-reads.md)
+- 4822 [Parity and needless repair slowed solves](4822-parity-and-needless-repair-slowed-solves.md)
+- 4841 [The FP64 rung judged a matrix without its copy](4841-the-fp64-rung-judged-without-its-copy.md)
+- 4842 [A job was paused while its lost slabs arrived](4842-a-job-was-paused-while-its-slabs-arrived.md)
+- 4843 [`multiply` gave up at busy hosts, and after a restart](4843-multiply-gave-up-at-busy-hosts-and-after-a-restart.md)
+- 4845 [`--here` planned beyond its cgroup](4845-here-planned-beyond-its-cgroup.md)
+- 4846 [A matrix in thin strips was never solved densely](4846-thin-strips-were-never-solved-densely.md)
+- 4847 [A model failed because the four workers that tried it were slow](4847-a-trial-asked-only-four-workers.md)
+- 4861 [A slow worker held up a transposed solve](4861-a-slow-worker-held-up-a-transposed-solve.md)
+- 4882 [A load case finds things where they were left](4882-a-load-case-finds-things-where-they-were-left.md)
+- 4883 [The fine copy stays whole](4883-the-fine-copy-stays-whole.md)
+- 4904 [Many slow compressors were not relieved](4904-many-slow-compressors-were-not-relieved.md)
+- 4920 [A patch's entries are tallied](4920-a-patchs-entries-are-tallied.md)
+- 4922 [Older and restored matrices had no proof](4922-older-matrices-had-no-proof.md)
+- 4923 [A false matrix spent its job's id](4923-a-false-matrix-spent-its-id.md)
+- 4924 [Uneven scales hid a term](4924-uneven-scales-hid-a-term.md)
+- 4925 [The same numbers in another form were refused](4925-the-same-numbers-in-another-form.md)
+- 4941 [A restored job ran again](4941-a-restored-job-ran-again.md)
+- 4942 [A deletion lost to the order of the backups](4942-a-deletion-lost-to-the-order-of-backups.md)
+- 4943 [Drained workers brought an old state back](4943-drained-workers-brought-an-old-state-back.md)
+- 4944 [Idle uploads decided what was evicted](4944-idle-uploads-decided-what-was-evicted.md)
+- 4945 [A deletion waited behind small caches](4945-a-deletion-waited-behind-small-caches.md)
+- 4946 [Late second copies were counted twice](4946-late-copies-were-counted-twice.md)

@@ -411,3 +411,28 @@
 - 4461 [Where the time goes at the end of the round](4461-where-the-time-goes-at-the-end-of-the-round.md)
 - 4371 [A few columns stay together](4371-a-few-columns-stay-together.md)
 - 4430 [A second look at the last changes found one weakened refusal](4430-a-second-look-at-the-last-changes.md)
+
+## Since 186af844
+
+- 4800 [One ledger of memory](4800-one-ledger-of-memory.md)
+- 4820 [The job that is due first goes first](4820-the-job-that-is-due-first-goes-first.md)
+- 4823 [New teams go to the emptiest pairs](4823-new-teams-go-to-the-emptiest-pairs.md)
+- 4824 [What grows with a thousand workers](4824-what-grows-with-a-thousand-workers.md)
+- 4840 [A failure has a type](4840-a-failure-has-a-type.md)
+- 4844 [When rough factors give way](4844-when-rough-factors-give-way.md)
+- 4860 [One way to wait](4860-one-way-to-wait.md)
+- 4862 [A hundred load cases, in halves](4862-a-hundred-load-cases-in-halves.md)
+- 4880 [The path of a load case](4880-the-path-of-a-load-case.md)
+- 4881 [A load case starts before its commit ends](4881-a-load-case-starts-before-its-commit-ends.md)
+- 4884 [Packed rows, and two ways at once](4884-packed-rows-and-two-ways-at-once.md)
+- 4885 [Four ε was inside the noise](4885-four-epsilon-was-inside-the-noise.md)
+- 4900 [From the last byte to the factors](4900-from-the-last-byte-to-the-factors.md)
+- 4901 [Sketches in bundles](4901-sketches-in-bundles.md)
+- 4902 [Fresh pages, and twins that have not read](4902-fresh-pages-and-cold-twins.md)
+- 4903 [The fine copy moves while the last strips are compressed](4903-the-fine-copy-moves-in-the-tail.md)
+- 4921 [The gate measures the norm](4921-the-gate-measures-the-norm.md)
+- 4940 [Format 6, and the upgrade from the real release](4940-format-6.md)
+- 4947 [A cache without room for parity, again](4947-a-cache-without-room-for-parity-again.md)
+- 4948 [Newcomers cannot count at once](4948-newcomers-cannot-count-at-once.md)
+- 4960 [Where the time goes with the proof of products](4960-where-the-time-goes-with-the-proof.md)
+- 4961 [Pushing until it breaks](4961-pushing-until-it-breaks.md)
