@@ -35,7 +35,7 @@ def frame(kind: int, header: bytes = b"") -> bytes:
     return body + struct.pack("<Q", crc64(body))
 
 
-def visit(version: int = 5, oldest: int = 5) -> bytes:
+def visit(version: int = 6, oldest: int = 6) -> bytes:
     """All that a node with nothing to say would send."""
     return frame(HELLO, b"\x0a\x09visitor:1" + bytes([0x10, version, 0x18, oldest])) + frame(GOODBYE)
 

@@ -85,7 +85,7 @@ def test_a_wrong_block_is_named(way: Way) -> None:
     wrong: list[tuple[Callable[[Array, Array], Any], str]] = [
         (lambda i, j: identity(i, j)[:, 1:], r"has the shape \(\d+, 29\), and must have \(\d+, 30\)"),
         (lambda i, j: identity(i, j).ravel(), "has the shape"),
-        (lambda i, j: None, "f's block of rows 0 to .* must be a dense array of numbers"),
+        (lambda i, j: None, "must be a dense array of numbers"),
         (lambda i, j: 1j * identity(i, j), "is complex128, and Blocks was told float64"),
         (lambda i, j: identity(i, j).astype("f4"), "is float32, and Blocks was told float64"),
         (lambda i, j: np.where(np.outer(i == 25, j == 7), np.nan, identity(i, j)), "nan at row 25, column 7"),
@@ -93,6 +93,16 @@ def test_a_wrong_block_is_named(way: Way) -> None:
     for f, message in wrong:
         with pytest.raises(farsolve.InvalidInput, match=message):
             way(farsolve.Blocks(f, 30), np.ones(30))
+
+
+@every_way
+def test_the_message_has_the_rows_of_the_wrong_block(way: Way) -> None:
+    """The library asks for blocks in any order."""
+    asked: list[Array] = []
+    with pytest.raises(farsolve.InvalidInput) as raised:
+        way(farsolve.Blocks(lambda rows, cols: asked.append(rows), 30), np.ones(30))
+    assert any(f"f's block of rows {rows[0]} to {rows[-1]} must be a dense array" in str(raised.value)
+               for rows in asked)
 
 
 @every_way
