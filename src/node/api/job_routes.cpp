@@ -16,6 +16,7 @@
 #include "node/api/documents/job_filter.hpp"
 #include "node/api/documents/trace.hpp"
 #include "node/api/meant_job.hpp"
+#include "node/room/idle_load_cases.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -66,6 +67,16 @@ Buffer numbers_in(const HttpRequest& request, Buffer body) {
   if (const auto size = expanded_size(request))
     offload(Lane::io, [&] { body = expand(body.view(), *size).value(); });
   return body;
+}
+
+// On a slow line, one part of b takes longer than a load case may be idle. Does nothing for other jobs.
+void keep_holding_matrix(control::JobTable& table, const std::string& id) {
+  constexpr Seconds kQuickPart{2};
+  sleep_for(kQuickPart);
+  LoadCaseHolds holds(table);
+  Scope renewals;
+  if (const auto job = table.peek(id)) holds.keep_renewing(job.value(), renewals);
+  renewals.join();
 }
 
 }  // namespace
@@ -218,6 +229,9 @@ HttpReply Api::put_part(const HttpRequest& request) {
             .waypoints = from_hex(parameter(request, "waypoints")).value(),
             .may_leave = parameter(request, "rereadable") == "0"};
   const Bytes cost = memory_for_numbers(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
+  Scope while_it_arrives;
+  if (request.path[3] == "rhs" && cost > kLeastPartCost)
+    while_it_arrives.spawn([this, id = part.job_id] { keep_holding_matrix(worker_.table(), id); });
   const auto permit = of_matrix ? upload_queue_.acquire(request.caller.name, part.job_id, cost)
                                 : part_memory_.acquire(request.caller.name, cost);
   worker_.uploads().expect_part(part.job_id, part.asked_at);
