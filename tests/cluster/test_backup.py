@@ -118,6 +118,7 @@ def test_every_kind_of_job_comes_back_in_an_empty_cluster_though_both_commands_a
     wait_until(lambda: new.run("status", "pinned", timeout=5).code == 0, "the cluster to serve")
     new.kill(*new.workers()[-2:])
     assert {new.status(job_id)["pause"]["cause"] for job_id in (*unfinished, "model")} == {"restored"}
+    new.ask("backup", scratch / "read")  # which needs all their input, before the repeats could mend it
     submit_the_unfinished(new)
     for job_id, system in unfinished.items():
         new.finish(job_id, system)
