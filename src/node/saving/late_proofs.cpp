@@ -9,18 +9,29 @@ namespace {
 
 constexpr Seconds kLookInterval{5}, kRoutineSweep{600};
 
+// It changes when a false matrix is sent again.
+Digest name_of_blocks(store::Store& store, const std::string& bucket) {
+  const auto holdings = store.quorum_inventory(bucket, {}, store::Pin::no).value();
+  RunningDigest names;
+  names.add(bucket);
+  for (const store::Holding& holding : holdings) names.add(holding.id.digest);
+  return names.finish();
+}
+
 // A provisional job's matrix gets its proof with the acknowledgement.
 void sweep(Rpc& rpc, const Directory& directory, control::JobTable& table, store::Store& store,
-           std::set<std::string>& hopeless) {
+           std::set<Digest>& hopeless) {
   for (const auto& [id, matrix] : table.matrices().list()) {
     if (!matrix.record || matrix.record->state() != pb::Matrix::WHOLE) continue;
     const pb::StoredMatrix& stored = matrix.record->stored();
-    if (!stored.has_coding() || hopeless.contains(stored.bucket()) || has_proof(store, stored)) continue;
+    if (!stored.has_coding() || has_proof(store, stored)) continue;
     if (std::ranges::count(table.provisional().value(), id) > 0) continue;
+    const Digest blocks = name_of_blocks(store, stored.bucket());
+    if (hopeless.contains(blocks)) continue;
     const Status proved =
         capture([&, n = matrix.record->n()] { store_proof(rpc, directory, store, stored, n); });
     if (proved || proved.error().code != Code::invalid) continue;
-    hopeless.insert(stored.bucket());
+    hopeless.insert(blocks);
     JobLog{id}.warn("Its stored matrix is not one that this release would have taken: {}",
                     proved.error().message);
   }
@@ -31,7 +42,7 @@ void sweep(Rpc& rpc, const Directory& directory, control::JobTable& table, store
 
 // Workers of an earlier release give no digests, so the end of an upgrade is a reason to look again.
 void keep_proofs(Rpc& rpc, control::Membership& members, control::JobTable& table, store::Store& store) {
-  std::set<std::string> hopeless;
+  std::set<Digest> hopeless;
   Index swept_format = 0;
   for (Instant swept_at = now();;) {
     sleep_for(kLookInterval);

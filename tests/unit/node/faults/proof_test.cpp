@@ -6,6 +6,7 @@
 #include "job/held/held_solves.hpp"
 #include "job/worker/low_rank/factors.hpp"
 #include "matrix/manifest/cuts.hpp"
+#include "matrix/manifest/proof_bucket.hpp"
 #include "matrix/manifest/stored_parts.hpp"
 #include "tests/simulation/coded_matrix.hpp"
 #include "tests/unit/node/cluster.hpp"
@@ -504,6 +505,23 @@ TEST_F(FalseMatrix, IsAskedForAgainIfARawPartWasSpoiltBeforeItsChecksumWasTaken)
     expect_a_load_case_to_wait_for_a_and_end_rightly();
   });
   EXPECT_EQ(passes("proof.block_set_aside"), 1);
+}
+
+TEST_F(FalseMatrix, OfAnEarlierReleaseGetsItsProofOnceItHasBeenSentAgain) {
+  code();
+  cluster.run([&] {
+    const std::string proof = matrix::proof_bucket(expect_solved("job", submit("job")).matrix());
+    const auto blocks_of_proof = [&] {
+      return cluster.at("a1", [&](Worker& w) { return w.store().inventory(proof); }).value();
+    };
+    store_mixture(/*keeps_sound_slabs=*/false);
+    for (const store::Holding& block : blocks_of_proof())
+      on("a1", [&](Worker& worker) { worker.store().erase(block.id); });
+    sleep_for(Seconds(700));
+    ASSERT_TRUE(blocks_of_proof().empty());
+    expect_a_load_case_to_wait_for_a_and_end_rightly();
+    EXPECT_TRUE(world::eventually([&] { return blocks_of_proof().size() == 2; }, Seconds(700)));
+  });
 }
 
 class Mixture : public FalseMatrix,
