@@ -6,6 +6,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/memory_ledger.hpp"
 #include "scheduler/borrowing.hpp"
+#include "scheduler/ladder.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -34,6 +35,10 @@ constexpr Index kColumnsBesideBatch = 8;
 Index past_directions(const pb::Attempt& attempt) {
   return attempt.method() == pb::LOW_RANK ? 12 : attempt.precision() == pb::FP64 ? 0 : 4;
 }
+
+// A batch has the room of so many right-hand sides, however full its worker is. On the FP64 rung, the
+// directions of one cannot hold a body's soft motions, which would then pass for free ones (journal/4975).
+Index least_rhs(const pb::Attempt& attempt) { return scheduler::is_fp64_rung(attempt) ? 8 : 1; }
 
 // The probe and the condition estimate take as much as this many right-hand sides. Low-rank factors serve
 // only a matrix that the first batch has certified, so later ones need neither.
@@ -86,7 +91,7 @@ RefinementMemory::Grant RefinementMemory::acquire(const pb::Job& job, const pb::
                                                   Index wanted, bool is_certified) {
   const Bytes each = memory_per_rhs(job, attempt);
   const Index extra = extra_rhs(attempt, !is_certified && wanted >= job.rhs_count());
-  const Bytes room = std::max(free(), (1 + extra) * each);
+  const Bytes room = std::max({free(), (1 + extra) * each, std::min(capacity_, least_rhs(attempt) * each)});
   const Index widest = std::clamp<Index>(kMostBatchBytes / vector_size(job), 1, kMostInBatch);
   const Index most = std::min(widest, room / each - extra);
   // A narrow last batch would cost as many passes as a full one.

@@ -62,6 +62,17 @@ TEST_F(Batches, AreChargedToTheLedgerAndCachesGiveWayToThem) {
   });
 }
 
+TEST_F(Batches, OnTheFp64RungKeepDirectionsForSoftMotionsOnAWorkerWithNothingToSpare) {
+  attempt.set_method(pb::LOW_RANK), attempt.set_precision(pb::FP64);
+  job.set_n(6000), factors = kMemory;
+  world.run([&] {
+    for (const Index wanted : {1, 100}) {
+      const auto grant = memory.acquire(job, attempt, wanted, /*is_certified=*/true);
+      EXPECT_GE(grant.direction_bytes / (2 * job.n() * 8), 96) << wanted;
+    }
+  });
+}
+
 TEST_F(Batches, AWorkerWithNothingToSpareStillSolvesOneAtATime) {
   factors = kMemory;
   world.run([&] { EXPECT_EQ(memory.acquire(job, attempt, 100).rhs_count, 1); });
