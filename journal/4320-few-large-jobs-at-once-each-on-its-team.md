@@ -25,7 +25,7 @@ The fixed 350 MiB are half a job's and half the worker's, and a large job leaves
 ## One budget
 
 Each job could hold a fifth of a worker in near tiles, a twelfth in sketches and 1/32 in slabs. That is 31%, so four jobs could take more than all of it, and no shortage took any back.
-They now share [a third](../src/core/spare_memory.hpp), which one job alone cannot exhaust. Five times a second, a worker that keeps any drops the largest share while its process is over four fifths. A reader that has lost its tiles decodes again, with the same bits.
+They now share a third, which one job alone cannot exhaust. Five times a second, a worker that keeps any drops the largest share while its process is over four fifths. A reader that has lost its tiles decodes again, with the same bits.
 
 **Not in that budget:** the rows that a compressor gathers, an eighth for each job, which are claimed before they come; and the runs that a reader is packing, up to an eighth, which are not.
 One turn at packing for all jobs was not built, since a reader that waits for a lost slab would hold up the others.

@@ -733,3 +733,7 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 4944 [Idle uploads decided what was evicted](4944-idle-uploads-decided-what-was-evicted.md)
 - 4945 [A deletion waited behind small caches](4945-a-deletion-waited-behind-small-caches.md)
 - 4946 [Late second copies were counted twice](4946-late-copies-were-counted-twice.md)
+- 4975 [A full coordinator took soft motions for free ones](4975-a-full-coordinator-took-soft-motions-for-free-ones.md)
+- 4980 [A mended matrix got no proof](4980-a-mended-matrix-got-no-proof.md)
+- 4985 [A load case that sent slowly passed for idle](4985-a-load-case-that-sent-slowly-passed-for-idle.md)
+- 4986 [A planned stop during a drain](4986-a-planned-stop-during-a-drain.md)

@@ -268,7 +268,9 @@ HttpReply Api::serve(const Route& route, HttpRequest& request) {
                            ? capture([&] { return managed_job(request); })
                            : Error{Code::not_found};
   const bool is_part = route.pattern.ends_with("{part}") || route.handle == &Api::pieces;
-  const auto heard = sent_to ? sender_watch_.hear(sent_to.value(), is_part) : nullptr;
+  // A commit that waits for lost rows sends b again with each try.
+  const bool is_of_matrix = is_part && !route.pattern.ends_with("/rhs/{part}");
+  const auto heard = sent_to ? sender_watch_.hear(sent_to.value(), is_of_matrix) : nullptr;
   // Polls and parts may wait for long, so they have pools of their own.
   const bool waits_its_turn = route.access != Access::anyone && route.handle != &Api::status && !is_part;
   const auto turn = waits_its_turn ? requests_.acquire(request.caller.name) : nullptr;
@@ -280,7 +282,7 @@ HttpReply Api::serve(const Route& route, HttpRequest& request) {
   };
   try {
     HttpReply reply = (this->*route.handle)(request);
-    if (sent_to) sender_watch_.count(sent_to.value(), request.content_length, is_part);
+    if (sent_to) sender_watch_.count(sent_to.value(), request.content_length, is_of_matrix);
     if (route.access != Access::anyone) check_may_still_see(route, request);
     reply.held_until_sent =
         std::make_shared<std::array<Semaphore::Permit, 2>>(std::array{turn, reply.held_until_sent});
