@@ -21,3 +21,5 @@ My first version let the next holder begin just as the first had answered, so th
 **Tests.** `Mixture` and `FalseMatrix.*` in `proof_test.cpp`. The first expected the failure before, and now expects no answer until A has been sent again, and then the right one.
 
 **Left.** A held solve or a product on such a matrix is refused, and sets nothing aside. No command brings a block back from there.
+
+**An independent test then found** that only the log said to distrust earlier answers, since the pause's reason spoke of unreadable parts. The reason says it again, and the tests above assert that a minute into the pause.

@@ -192,7 +192,7 @@ def test_columns_that_are_put_are_the_job_that_senders_have_coded(cluster: Clust
 
     assert cluster.status(job_id)["matrix"]["coded"] and np.array_equal(repeat_by_columns(a), x)
     a[7, 2000] *= 2
-    with pytest.raises(c.Refusal):
+    with pytest.raises(c.Refusal, match=f"^{TAKEN}: "):
         repeat_by_columns(a)
 
 

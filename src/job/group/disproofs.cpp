@@ -49,8 +49,7 @@ Disproofs::Ruling Disproofs::rule() {
   probe("proof.convicted_matrix");
   ruling.failure = fmt::format(
       "the stored matrix is not the one that was sent: its part {} does not have the sender's checksum. Do "
-      "not "
-      "trust earlier answers from this copy",
+      "not trust earlier answers from this copy",
       ruling.convicted[0]);
   // They have read what is there.
   for (const Index part : ruling.convicted) {

@@ -20,7 +20,7 @@ bool mend_matrix(const Services& services, pb::Job& job, const Disproofs::Ruling
   JobLog{job.id(), job.epoch()}.warn("{} blocks of A were set aside, since {}", found, *ruling.failure);
   const MissingInput missing = find_missing_input(services.store, job);
   if (!missing.any()) return found > 0;
-  const std::string reason = reason_for(missing, job, services.directory);
+  const std::string reason = reason_for(missing, job, services.directory, /*was_false=*/found > 0);
   const auto pause = [&](pb::Job& stored) {
     return control::pause(stored, pb::Pause::MISSING_INPUT, reason), Status();
   };

@@ -86,7 +86,12 @@ std::string remedy_for_lost_base(const pb::Job& job) {
                          : "have the owner of the unpatched matrix submit its job again as it was");
 }
 
-std::string reason_for(const MissingInput& missing, const pb::Job& job, const Directory& directory) {
+std::string reason_for(const MissingInput& missing, const pb::Job& job, const Directory& directory,
+                       bool was_false) {
+  // The reason is worded anew as workers come and go, and must go on saying this.
+  constexpr std::string_view kWasFalse =
+      " The stored matrix was not the one that was sent, so do not trust earlier answers from it.";
+  was_false |= job.reason().ends_with(kWasFalse);
   std::vector<std::string> needs;
   if (missing.manifest) needs.push_back(job.matrix().has_computed() ? "the model" : "all parts of A");
   if (!missing.matrix_parts.empty() && job.matrix().has_coding()) {
@@ -103,8 +108,8 @@ std::string reason_for(const MissingInput& missing, const pb::Job& job, const Di
   std::string remedy = lacks_base ? remedy_for_lost_base(job) : "submit the same A and b again under its id";
   if (!down.empty()) remedy = fmt::format("bring back the workers that are down ({}), or {}", down, remedy);
   remedy[0] = char(std::toupper(remedy[0]));
-  return fmt::format("It needs {}, which the live workers cannot read. {}.", fmt::join(needs, " and "),
-                     remedy);
+  return fmt::format("It needs {}, which the live workers cannot read. {}.{}", fmt::join(needs, " and "),
+                     remedy, was_false ? kWasFalse : "");
 }
 
 }  // namespace farsolve::job

@@ -22,7 +22,8 @@ struct MissingInput {
 MissingInput find_missing_input(store::Store& store, const pb::Job& job);
 
 // The reason of a job that is paused for it: what is missing, and how to bring it back.
-std::string reason_for(const MissingInput& missing, const pb::Job& job, const Directory& directory);
+std::string reason_for(const MissingInput& missing, const pb::Job& job, const Directory& directory,
+                       bool was_false = false);
 // For a committed job on a patched matrix. Its id stands for the patches, so it cannot take the whole matrix.
 std::string remedy_for_lost_base(const pb::Job& job);
 

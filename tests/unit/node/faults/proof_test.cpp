@@ -475,6 +475,7 @@ class FalseMatrix : public Proofs {
     ASSERT_TRUE(world::eventually(has_stopped, Seconds(300)));
     sleep_for(Seconds(60)), has_stopped();
     ASSERT_TRUE(control::is_paused(job) && job.pause().cause() == pb::Pause::MISSING_INPUT) << job.reason();
+    EXPECT_NE(job.reason().find("do not trust earlier answers"), std::string::npos) << job.reason();
     EXPECT_EQ(stored_blocks(), blocks);  // nothing is destroyed
     const bool transposed = options.transpose();
     options.set_transpose(false), submit("job"), options.set_transpose(transposed);
