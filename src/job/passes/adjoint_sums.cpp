@@ -33,6 +33,8 @@ template <numeric::Entry E>
 Products<E> fetch_from_adder(Peers& peers, const wire::Holders& group, const wire::FetchSums& request,
                              Lateness& lateness) {
   const auto adder = [&](Index i) { return group.workers(int((request.turn() + i) % group.workers_size())); };
+  // Sums without a name are gone once they have been fetched, so a second adder would rob the first.
+  if (request.sums().empty()) return fetch<E>(peers, adder(0), request);
   Products<E> sums;
   const auto ask = [&](WorkerId worker) { return sums = fetch<E>(peers, worker, request), Buffer(); };
   peers.ask_any(std::array{adder(0), adder(1)}, {kUntilDone, kUntilDone, &lateness}, ask).value();
