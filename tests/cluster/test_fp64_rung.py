@@ -107,10 +107,12 @@ def test_a_weakly_held_body_keeps_its_rung_while_workers_are_down_whose_memory_i
         new_cluster: NewCluster, example: Example, n: int) -> None:
     cluster = new_cluster(workers=8, rtt_ms=2, settings={"memory_mb": 399})  # too little for the dense method
     cluster.kill("worker4", "worker6", "worker8")
-    cluster.submit(example("springs-1e-10", n), id="soft")
+    model = example("springs-1e-10", n)
+    cluster.submit(model, id="soft")
     job = cluster.watch("soft", lambda job: job["state"] in ("solved", "failed") or job["pause"], 200, 0.5)
     assert job["state"] == "solved" or "other workers were down" in job["reason"]
-    assert rungs(job)[1:] in ([("low-rank", "fp64", "running")], [("low-rank", "fp64", "solved")])
+    cluster.restart("worker4", "worker6", "worker8")
+    assert rungs(cluster.finish("soft", model))[1:] == [("low-rank", "fp64", "solved")]
 
 
 def test_a_weakly_held_body_stays_compressed_beside_another_that_holds_the_memory(
