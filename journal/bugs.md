@@ -738,3 +738,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 4985 [A load case that sent slowly passed for idle](4985-a-load-case-that-sent-slowly-passed-for-idle.md)
 - 4986 [A planned stop during a drain](4986-a-planned-stop-during-a-drain.md)
 - 4970 [A second adder robbed the first](4970-a-second-adder-robbed-the-first.md)
+- 4990 [A forked child waited for the count of cores](4990-a-forked-child-waited-for-the-count-of-cores.md)

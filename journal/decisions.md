@@ -436,3 +436,4 @@
 - 4948 [Newcomers cannot count at once](4948-newcomers-cannot-count-at-once.md)
 - 4960 [Where the time goes with the proof of products](4960-where-the-time-goes-with-the-proof.md)
 - 4961 [Pushing until it breaks](4961-pushing-until-it-breaks.md)
+- 4963 [The peak, with a ledger and an order between jobs](4963-the-peak-with-a-ledger-and-an-order.md)

@@ -50,6 +50,8 @@ def test_a_load_case_holds_its_matrix_while_one_part_of_b_crawls_in(new_cluster:
                    cluster.request("GET", "/metrics?scope=worker", via=worker).body
                    for worker in cluster.workers())
 
+    wait_until(lambda: cluster.request("PUT", "/v1/jobs/sending", load_case).status != 503,
+               "a new cluster to have the records of its matrices")
     assert cluster.request("PUT", "/v1/jobs/sending", load_case).status == 200
     with ThreadPoolExecutor(1) as pool:
         sender = pool.submit(send_slowly)

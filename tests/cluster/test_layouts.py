@@ -891,6 +891,45 @@ for _ in range(4):
     assert np.allclose(job.solve(a.sum(axis=1)), 1)""").returncode == 0
 
 
+SLOW_CGROUPS = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+volatile int reading_begun;
+
+FILE* fopen64(const char* path, const char* mode) {
+  FILE* (*real)(const char*, const char*) = dlsym(RTLD_NEXT, "fopen64");
+  if (strstr(path, "proc/self/cgroup") && gettid() != getpid()) reading_begun = 1, usleep(500000);
+  return real(path, mode);
+}"""
+
+
+def test_nor_does_one_that_is_forked_while_a_sending_thread_first_counts_the_cores(
+        scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("LD_PRELOAD", library_of(SLOW_CGROUPS, scratch))
+    assert run_caller("""
+import ctypes, signal
+from farsolve_lab import wait_until
+begun = ctypes.c_int.in_dll(ctypes.CDLL(None), "reading_begun")
+a = np.eye(200) + 1
+job = c.Job(None, 200, c.REAL)
+job_id = job.get("id")
+job.set("run", issued(job_id))
+job.put(0, 0, a[:100])
+wait_until(lambda: begun.value, "a thread to count the cores", every_s=0.001)
+if os.fork() == 0:
+    signal.alarm(60)
+    own = c.Job(job_id, 200, c.REAL, run=issued(job_id))
+    own.put(100, 0, a[100:])
+    own.close()
+    os._exit(0)
+assert os.wait()[1] == 0
+assert np.allclose(job.solve(a.sum(axis=1)), 1)""").returncode == 0
+
+
 SLOW_HANDSHAKES = """
 #define _GNU_SOURCE
 #include <dlfcn.h>

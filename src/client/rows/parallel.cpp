@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdlib>
 #include <exception>
+#include <limits>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -82,12 +83,14 @@ void in_parallel(Index count, Index threads, const std::function<void(Index)>& b
 Index threads_within_memory(Bytes each, Bytes memory) { return std::clamp<Index>(memory / each, 1, 48); }
 
 Index core_count() {
-  static const std::optional<Index> quota = cores_by_quota();
+  // A static that a thread initialises would stay locked in a child that is forked meanwhile.
+  static constinit std::atomic<Index> quota = 0;
+  if (quota == 0) quota = cores_by_quota().value_or(std::numeric_limits<Index>::max());
   cpu_set_t allowed;
   const Index cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0
                           ? CPU_COUNT(&allowed)
                           : std::max(1u, std::thread::hardware_concurrency());
-  return std::min(cores, quota.value_or(cores));
+  return std::min(cores, quota.load());
 }
 
 Index reader_count() { return std::min(core_count(), kMostReaders); }
