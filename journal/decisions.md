@@ -437,3 +437,4 @@
 - 4960 [Where the time goes with the proof of products](4960-where-the-time-goes-with-the-proof.md)
 - 4961 [Pushing until it breaks](4961-pushing-until-it-breaks.md)
 - 4963 [The peak, with a ledger and an order between jobs](4963-the-peak-with-a-ledger-and-an-order.md)
+- 4962 [Where the time goes after the changes](4962-where-the-time-goes-after-the-changes.md)
