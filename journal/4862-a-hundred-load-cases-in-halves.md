@@ -56,3 +56,5 @@ So **the aim of 45 s is what this design would take** if machines never paused, 
 
 Its near pass is 0.2 CPU-s a reader here, and its exact one 1.1. Twins already share those. What is left of their tails is pairs of which both are stopped: with 110 pairs and a pass of a second, that is about every second pass, by calculation. Only a third copy would mend it.
 A coded matrix reports no reading pace, and the review took that for a bug. It needs none: twins that meet in the middle follow their paces by themselves.
+
+[4962](4962-where-the-time-goes-after-the-changes.md) has what was then measured at the full size.

@@ -34,3 +34,5 @@ A load case has no verdict's columns and no estimate of the condition: it has it
 | a copy of nine digits | It saves a near pass and three steps in each load case, and doubles the bytes of every first job |
 
 **What stands in the way** is 12 steps and three passes in a row, each of which ends with its slowest of 15 to 250 machines.
+
+[4962](4962-where-the-time-goes-after-the-changes.md) has what was then measured at the full size.

@@ -50,3 +50,5 @@ None of these was built; the figures are counts.
 | The scales' one late worker | A strip that is not whole on a worker is not surveyed there when it arrives. Why that worker was the only one to answer for it is not known. A survey that keeps a solve waiting for a second is now logged, with the strip's holders |
 | The root of a complex model | 35,700 unknowns of `valley-top` are nearly dense: about 1e14 operations, on a ring of 64 workers that each hold one column. That is 38 s at 50 Gflop/s if the columns had equal work, and the last has half as much again. It took 70. Only a root whose columns are split by rows could use more workers |
 | Its blocks | 103 blocks on 200 workers, each with 221 MB to fetch and 5 CPU-s. Half of the workers only read |
+
+[4962](4962-where-the-time-goes-after-the-changes.md) has what was then measured at the full size.

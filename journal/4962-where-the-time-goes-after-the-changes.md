@@ -4,19 +4,21 @@
 
 | seconds, in the order of the runs | 24f02ccb | 42adf2db, before | e26b5230 | limit | aim |
 |---|---|---|---|---|---|
-| upload | 346 | 264 |  | about 200 | |
-| **the solve** | **83** | **74** |  | 25 | 45 |
-| ordering | 9.0 | 7.6 |  | | |
-| compressing | 20.8 | 21.4 |  | | |
-| rounds and root | 8.7 | 11.2 |  | | |
-| refining | 38.6 | 32.1 |  | | |
-| from the answer to the acknowledgement | 107 | 50 |  | | 60 |
-| **one load case,** with no crash | **27.2, 22.2, 23.0** | **30.0, 35.8, 36.9** |  | [11](4880-the-path-of-a-load-case.md) | 12 |
+| upload | 346 | 264 | 306 | about 200 | |
+| **the solve** | **83** | **74** | **67** | 25 | 45 |
+| ordering | 9.0 | 7.6 | 6.0 | | |
+| compressing | 20.8 | 21.4 | 19.9 | | |
+| rounds and root | 8.7 | 11.2 | 11.3 | | |
+| refining | 38.6 | 32.1 | 28.8 | | |
+| from the answer to the acknowledgement | 107 | 50 | 59 | | 60 |
+| **one load case,** with no crash | **27.2, 22.2, 23.0** | **30.0, 35.8, 36.9** | **26.5, 25.9** | [11](4880-the-path-of-a-load-case.md) | 12 |
 | a hundred | 144 | 137, on 4960's machines | | [about 45](4862-a-hundred-load-cases-in-halves.md) | 45 |
 
+**A load case takes about a quarter less. The solve and a hundred load cases show no gain beyond the spread,** and every aim is missed. In the last run the crash caused no recovery.
 
+**The whole wait was longer:** 430 and 376 s, against 340, because of the upload. The earlier code's took 257 and 264 s on two sets of machines. That may be a cost of these changes, and we have not found its cause.
 
-The changes were not timed apart at this size. The uploads are bound by the sender's cores, and its encoder has not changed: on one machine, in turns, coding `dam` of 12,000 took 10.7, 10.8 and 11.4 CPU-seconds before, and 12.1, 9.7 and 11.3 after.
+The changes were not timed apart at this size. The first upload was bound by the sender's cores, but the encoder has not changed: on one machine, in turns, coding `dam` of 12,000 took 10.7, 10.8 and 11.4 CPU-seconds before, and 12.1, 9.7 and 11.3 after.
 
 ## The first run's phases
 
@@ -51,7 +53,7 @@ The middles have moved: a block takes 7.8 s where it took 11.2 in 4960, and half
 | 8 of a load case | 12 solves and 12 products in a row | 0.3 s each, with the workers 69 to 86% idle. Only fewer steps would help |
 | 55 of a hundred | Passes, even with half of x | 26 s in two near passes and 26 in the exact one, and 35 s in the chains. Most batches had ended after 100 s, where 4960's took 110 |
 | 35 of a hundred | Two batches took a second exact pass. Then the coordinator made one idle solve to load its factors, and stored x | 8, 10 and 16 s. A machine was losing its links just then, which may explain the last two |
-| 57 to the acknowledgement | Half of the workers had sent their parity 58 s before 90% had | Parity now travels in the uploads' class. We did not trace it |
+| up to 57 to the acknowledgement | Half of the workers had sent their parity 58 s before 90% had | Parity now travels in the uploads' class. We did not trace it |
 
 ## On one machine
 
